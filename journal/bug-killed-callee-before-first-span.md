@@ -10,11 +10,9 @@ A model that tested the real programs and wrote none of the code found it.
 
 ## The very first stock span
 
-- **Fix:** A trace with a message waits for `export_wait` while some host has announced no service, or for 10 minutes after one has lost a buffer that may have had stock spans. No record counts
-  a message's consumers, whereas the absent callee of any other recorded call is a gap.
-- **Test:** `TestMessageAwaitsTheFirstExportToANewHost`.
-- **Cost:** In such a fleet the status of a trace with a message takes 6 s instead of about 0.5 s.
-- **Remains:** The first stock span of a host that already has counted services, or of an unrecorded call. An exporter first connects when it exports, so only a wait of 6 s
-  for every trace of every fleet would cover it. Its export adds a revision.
-
-**Open.** No fix of that was built, because of its cost. test/knownissues has an expected failure.
+- **Cause:** An exporter first connects when it exports, so no host can rule out a stock SDK. No record counts a message's consumers, whereas the absent callee of any other recorded call is a gap.
+- **Fix:** Every trace with a message waits for `export_wait`.
+- **Test:** `TestMessageAwaitsTheFirstExportToAnyHost`, `TestMessageAwaitsTheFirstExportToANewBuffer`.
+- **Cost:** In a fleet with no stock SDK, the status of such a trace takes 6 s instead of about 0.5 s, and a second revision. Its acceptance and its spans do not wait. Throughput was not measured.
+- **A failed attempt:** Waiting only while some host had no service, or had lost a buffer with stock spans. It missed the first stock span of a host that already had counted services.
+- **Limit:** A call that nothing records, as through another propagator, is [W45](bug-replaced-propagator.md). Here its callee's export adds a revision.

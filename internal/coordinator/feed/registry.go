@@ -10,10 +10,9 @@ import (
 
 // hostTable holds the registered hosts.
 type hostTable struct {
-	hosts        []*Host // By Host.Index. An unused element is nil.
-	byKey        map[model.HostKey]*Host
-	byAddress    map[model.HostKey][]*Host // Without the hosts that have left.
-	unknownInput unknownInputCache
+	hosts     []*Host // By Host.Index. An unused element is nil.
+	byKey     map[model.HostKey]*Host
+	byAddress map[model.HostKey][]*Host // Without the hosts that have left.
 }
 
 // SetHost adds a host or replaces its registration.
@@ -22,7 +21,7 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 	if known := t.FindKnownHost(model.HashHostName(registration.Name)); known != nil && known.IsExpired && !registration.HasLeft {
 		t.addAbsence(Absence{known.Name, known.LeftAt, now, known.position})
 	}
-	if t.unknownInput.expiresAt = never; host == nil {
+	if host == nil {
 		host = newHost(registration.Name)
 		if host.Index = 1 + slices.Index(t.hosts[1:], nil); host.Index == 0 {
 			host.Index, t.hosts = len(t.hosts), append(t.hosts, nil)

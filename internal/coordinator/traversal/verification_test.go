@@ -59,8 +59,8 @@ func TestRecordShortlyBeforeTheTimeoutListsOnlyItsHost(t *testing.T) {
 	}
 }
 
-func TestMessageAwaitsTheFirstExportToANewBufferForTheLateWindow(t *testing.T) {
-	for start, expected := range map[time.Duration]string{time.Minute: "collecting with 2 spans", 11 * time.Minute: "complete with 2 spans"} {
+func TestMessageAwaitsTheFirstExportToANewBuffer(t *testing.T) {
+	for _, start := range []time.Duration{time.Minute, 11 * time.Minute} {
 		s := newFixedSchedule(t, model.InputLibrary)
 		s.d.Roles, s.root.isKilled = model.RoleUnlinked, true
 		s.d.loseBuffer()
@@ -68,20 +68,20 @@ func TestMessageAwaitsTheFirstExportToANewBufferForTheLateWindow(t *testing.T) {
 		s.addVisit(s.b, s.addCall(simulatedCall{caller: root, sentAt: start, isMessage: true}, s.b), start, start+time.Second)
 		s.runUntil(start + 2*time.Second)
 		s.trigger("a")
-		s.requireTrace(5*time.Second, expected)
+		s.requireTrace(5*time.Second, "collecting with 2 spans")
 		s.requireTrace(2*time.Second, "complete with 2 spans")
 	}
 }
 
-func TestMessageAwaitsTheFirstExportToANewHost(t *testing.T) {
-	for isNew, expected := range map[bool]string{true: "collecting with 2 spans", false: "complete with 2 spans"} {
+func TestMessageAwaitsTheFirstExportToAnyHost(t *testing.T) {
+	for _, isNew := range []bool{true, false} {
 		s := newFixedSchedule(t, model.InputLibrary)
 		if isNew {
 			s.d.Services = nil
 		}
 		s.callHost(s.b, simulatedCall{isMessage: true})
 		s.triggerAfterRequest()
-		s.requireTrace(5*time.Second, expected)
+		s.requireTrace(5*time.Second, "collecting with 2 spans")
 		s.requireTrace(2*time.Second, "complete with 2 spans")
 	}
 }
