@@ -6,6 +6,11 @@
 - **Fix:** The comparison of copies ignores entity references.
 - **Test:** `TestContentHashIgnoresEntityReferences`.
 - **Cost:** None.
-- **Remains:** A Collector that edits spans or resources still gives two distinct spans.
 
-**Open.** No fix of that was attempted. The trace has the warning `span_id_reused`. test/knownissues has an expected failure.
+## A Collector that adds attributes
+
+- **Cause:** Only equal spans were duplicates.
+- **Fix:** A read omits a span if another one is equal apart from further attributes of the span, the scope or the resource, or a schema URL. No value is lost.
+- **Test:** `TestSpanIsOmittedOnlyForACopyWithAllItsAttributes`.
+- **Cost:** One more pass over a trace in which distinct spans share an ID. Not measured. The export sends both if the richer copy comes in a later revision.
+- **Limit:** If each copy has something that the other lacks, both stay. Omitting one would lose data, and merging them would give a span that no client sent. P3 forbids both.

@@ -2,7 +2,7 @@
 //
 // Revisions may repeat spans. Two spans are duplicates if their content, resource and scope are equal apart from
 // redacted values; the first is kept and counted for its host. Spans that only share a span ID are both kept, except that
-// a span with no end time is omitted in favor of its final version.
+// a span with no end time is omitted in favor of its final version, and any other in favor of a copy with further attributes.
 package assembly
 
 import (

@@ -14,6 +14,9 @@ import (
 // maxReuseWarnings bounds the warnings that name a span ID. One without an ID stands for the rest.
 const maxReuseWarnings = 1000
 
+// maxVariantCount bounds the comparisons for one span.
+const maxVariantCount = 64
+
 // idUse describes the distinct spans that have one ID.
 type idUse struct {
 	spanCount            int32
@@ -54,6 +57,9 @@ func (a *Assembler) findDuplicates(ctx context.Context) (warnings []client.Warni
 	if err == nil && slices.ContainsFunc(slices.Collect(maps.Values(uses)), idUse.mayBeSuperseded) {
 		err = a.findSupersededSpans(ctx, uses)
 	}
+	if err == nil && slices.ContainsFunc(slices.Collect(maps.Values(uses)), idUse.isReused) {
+		err = a.findEnrichedSpans(ctx, uses)
+	}
 	return listReuseWarnings(uses), err
 }
 
@@ -63,7 +69,6 @@ type redactedSpanSet map[uint64][][]uint64
 
 // addSpan returns false if the set has a span that differs from this one only in redacted values.
 func (set redactedSpanSet) addSpan(source *otlp.Source, span []byte) bool {
-	const maxVariantCount = 64 // It bounds the comparisons for one span.
 	structure, values := otlp.HashRedactableValues(source, span)
 	for _, earlier := range set[structure] {
 		if slices.EqualFunc(earlier, values, func(a, b uint64) bool { return a == b || a == 0 || b == 0 }) {
