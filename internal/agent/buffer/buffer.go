@@ -1,7 +1,7 @@
 // Package buffer is an agent's memory: the ring, the trace summaries and the pins, within one budget and in one mapped
 // file, so that they survive a crash or an upgrade of the agent. See docs/formats/buffer.md.
 //
-// A Buffer is not safe for concurrent use. It starts goroutines only for I/O on the spill file.
+// A Buffer is not safe for concurrent use. It starts goroutines only for I/O in Options.SpillDirectory.
 package buffer
 
 import (
@@ -70,6 +70,7 @@ type Buffer struct {
 	exportWait        time.Duration
 	clock             pin.Clock
 	stall             stallState
+	unrequested       unrequestedFile
 	openedAt          time.Time
 	openedAtClock     summary.Time
 	nextMaintenanceAt summary.Time
@@ -80,7 +81,7 @@ type Buffer struct {
 // Close unmaps the buffer and leaves its content for the next Open.
 func (b *Buffer) Close() error {
 	if b.file.Data != nil {
-		b.arena.WaitForDisk(model.UnlimitedAge)
+		b.WaitForDisk(model.UnlimitedAge)
 		b.SetTime(time.Now())
 		mapped.Commit(&b.header.isClosed, 1)
 	}
@@ -200,6 +201,7 @@ func (b *Buffer) Release(release *model.Release) { b.pins.Release(release) }
 // until send returns. send must not use the Buffer.
 func (b *Buffer) FlushReports(send func(*model.Report)) {
 	b.pins.FlushReports(send)
+	b.updateUnrequested()
 	if b.clock.Now >= b.nextMaintenanceAt {
 		b.nextMaintenanceAt = b.clock.Now.Add(maintenanceInterval)
 		b.ring.ReleaseScratch()

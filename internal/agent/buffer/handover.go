@@ -9,13 +9,15 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// WaitForDisk reports whether no operation on the spill file is running, and waits up to timeout for that.
-func (b *Buffer) WaitForDisk(timeout time.Duration) bool { return b.arena.WaitForDisk(timeout) }
+// WaitForDisk reports whether no operation in Options.SpillDirectory is running, and waits up to timeout for each.
+func (b *Buffer) WaitForDisk(timeout time.Duration) bool {
+	return b.arena.WaitForDisk(timeout) && b.waitForUnrequested(timeout)
+}
 
 // FinishDiskWrites precedes Close in a takeover. Input waits meanwhile, which the next process then accounts for.
 func (b *Buffer) FinishDiskWrites() {
 	start := time.Now()
-	b.arena.WaitForDisk(model.UnlimitedAge)
+	b.WaitForDisk(model.UnlimitedAge)
 	b.header.exportDelay += time.Since(start)
 }
 

@@ -218,6 +218,7 @@ func (t *Table) pinExactMatch(id model.TraceID) bool {
 		return false
 	}
 	t.markUnreported(index)
+	t.trackUnrequested(id, t.Clock.Now)
 	if pinned := t.getSlot(index); t.removeArrival(id) {
 		pinned.triggerCount -= min(pinned.triggerCount, 1)
 	}

@@ -126,6 +126,7 @@ func (t *Table) Release(release *model.Release) {
 			return
 		}
 		t.getSlot(index).flags &^= slotRequested
+		t.trackUnrequested(x.traceID, t.Clock.Now)
 		t.markUnreported(index)
 	}
 	x.isMatchOnly, x.modified = false, x.modified || x.isMatchOnly
@@ -151,6 +152,7 @@ func (t *Table) pinLateTrace(id model.TraceID, stored *summary.Summary) bool {
 	if index != 0 && t.getSlot(index).hasAny(slotFirm) {
 		return true
 	}
+	t.trackUnrequested(id, t.Clock.Now)
 	if index = t.openFirmPin(id); t.current.root == 0 && stored != nil {
 		t.current.skipStoredSpans(*stored)
 	}

@@ -87,6 +87,7 @@ type Table struct {
 	scan             ringScan
 	hasIndexedKeys   bool
 	deferredTraces   map[model.TraceID]struct{}
+	unrequested      map[model.TraceID]summary.Time // See trackUnrequested.
 	provisionalBytes int
 	provisionalCount int
 	dismissedCount   int // Of slots with slotDismissed.
@@ -154,7 +155,9 @@ func (t *Table) Recover(mayBeRestored bool) error {
 				t.markRetained(pinned)
 			}
 		}
-		pinned.setFlags(slotReminded, t.current.firm)
+		if pinned.setFlags(slotReminded, t.current.firm); t.current.firm && t.current.triggerIndex == 0 {
+			t.trackUnrequested(t.current.traceID, 0)
+		}
 		t.enqueueSlot(index, slotStale|slotPartial) // Its unread records may be of any age.
 	}
 	t.recoverOverflow()
