@@ -9,6 +9,6 @@
 
 Listing only the ID was rejected: a lagging host would reopen the trace with each key that the reopening sends.
 
-One case remains. A host that has also evicted the stored summary keeps no fingerprint of it, so it does not report that loss after an expiry.
+[A later fix](bug-expired-trace-after-overwrite.md) covers a host that has also evicted the stored summary.
 
 **A failed attempt,** found by a model that tested the fixes and wrote none of the code. After a pin had outlived its summary, a repeated key reported stored spans as `evicted`. Reports now have `ReportEvictedStored`, which the leader accepts up to the count that it has accounted for (`TestSpansStoredUnderAnEarlierSummaryAreNotEvicted`). That count is no proof if the store has gone back to a revision from before those spans, as after a restore.

@@ -178,7 +178,7 @@ type Fragment struct {
 	IsStored      bool // A final release covered it and the earlier fragments of its summary.
 }
 
-// Add records a fragment. Fragments of one trace must be added in order. A stored summary leaves no entry.
+// Add records a fragment. Fragments of one trace must be added in order. A stored summary leaves no entry for key.
 func (s *OverwrittenSet) Add(key model.FeedKey, fragment Fragment) {
 	if s.header.insertionCount >= uint64(len(s.buckets)*slotsPerBucket*loadPercent/100/liveEpochCount) {
 		s.advanceEpoch()
@@ -203,6 +203,20 @@ func (s *OverwrittenSet) Add(key model.FeedKey, fragment Fragment) {
 	}
 	mapped.Commit(&s.header.arrivalBounds[epoch], max(s.header.arrivalBounds[epoch], uint64(fragment.LastArrivedAt)))
 	*entry = value
+}
+
+// storedKeyMask turns a key into that of the entry for its stored summaries, so that Find does not take them for a loss.
+const storedKeyMask = 0xff
+
+// AddStored records that the ring is about to evict a summary that a final release has covered.
+func (s *OverwrittenSet) AddStored(key model.FeedKey, lastArrivedAt summary.Time) {
+	s.Add(key^storedKeyMask, Fragment{LastArrivedAt: lastArrivedAt})
+}
+
+// ContainsStored reports whether AddStored was given key since GetForgottenTime.
+func (s *OverwrittenSet) ContainsStored(key model.FeedKey) bool {
+	entry, _ := s.findEntry(key ^ storedKeyMask)
+	return entry != nil
 }
 
 // Remove says that a final release covered all overwritten records of a trace.

@@ -172,7 +172,8 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 	if x.evictedSpanCount > 0 && t.Input.HasReceivedPluginSpans() {
 		report.Flags |= model.ReportEvictedMayRepeat
 	}
-	report.WasStored = x.flags&model.ReportPreviouslyStored != 0 && t.Ring.GetWatch(x.traceID) != ring.WatchNone
+	report.WasStored = x.flags&model.ReportPreviouslyStored != 0 &&
+		(t.Ring.GetWatch(x.traceID) != ring.WatchNone || t.Ring.GetOverwrittenSet().ContainsStored(x.traceID.FeedKey()))
 	if x.flags&model.ReportOverwritten != 0 {
 		report.OverwrittenAge = x.overwrittenAt.GetAge(t.Clock.Now)
 	}

@@ -85,6 +85,9 @@ func (r *Ring) evictSummaryFrame() {
 			r.overwritten.Add(oldest.traceID.FeedKey(), fingerprint.Fragment{
 				LastArrivedAt: oldest.lastArrivedAt, IsFirst: oldest.recordCount == oldest.summary.RecordCount, IsStored: oldest.watch == WatchStored,
 			})
+			if oldest.watch == WatchStored {
+				r.overwritten.AddStored(oldest.traceID.FeedKey(), oldest.lastArrivedAt)
+			}
 			r.prefetchNextEvictions()
 		}
 	} else {
