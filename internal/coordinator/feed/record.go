@@ -48,6 +48,8 @@ type recordedHost struct {
 	UnregisteredIncarnation uint64 `json:"unregistered,string,omitempty"`
 	// Position is Absence.Position.
 	Position uint64 `json:"position,omitempty"`
+	// HasReturned says that the tracker knew the name of a former host as registered again.
+	HasReturned bool `json:"returned,omitempty"`
 }
 
 // history is what the tracker knows beyond the registered hosts.
@@ -87,6 +89,9 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 		host := t.byKey[model.HashHostName(entry.Name)]
 		if host != nil && entry.IsAwaited {
 			continue
+		}
+		if host != nil && !host.HasLeft && entry.IsFormer && entry.IsExpired && !entry.HasReturned {
+			t.addAbsence(Absence{entry.Name, entry.LeftAt, now, entry.Position})
 		}
 		if host == nil || entry.IsFormer {
 			host = newHost(entry.Name)
@@ -184,7 +189,8 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	}
 	for _, host := range slices.Concat(h.formerHosts, t.hosts) {
 		if host != nil && (!host.isAwaited || host.IsUnregistered) {
-			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0, host.isAwaited, 0, host.position}
+			hasReturned := host.Index == 0 && t.byKey[host.Key] != nil
+			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0, host.isAwaited, 0, host.position, hasReturned}
 			if host.IsUnregistered {
 				entry.UnregisteredIncarnation = host.incarnation
 			}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
+	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
@@ -44,7 +45,8 @@ type Hub struct {
 	mutex      sync.RWMutex
 	hosts      map[model.HostKey]*Host
 	registered map[model.HostKey]bool
-	routing    *wire.Routing // With this node as the only target. Nil before the cluster is initialized.
+	archived   map[string]*membership.HostRecord // By name.
+	routing    *wire.Routing                     // With this node as the only target. Nil before the cluster is initialized.
 	published  encodedRouting
 	settings   encodedSettings
 	streams    map[*stream]bool

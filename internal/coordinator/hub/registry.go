@@ -20,8 +20,10 @@ func (h *Hub) SetRegistry(records []*membership.HostRecord, isAnnounced func(nam
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	registered := make(map[model.HostKey]bool, len(records))
+	h.archived = map[string]*membership.HostRecord{}
 	for _, record := range records {
 		if record.Departure.IsArchived {
+			h.archived[record.Name] = record
 			continue
 		}
 		host := h.getOrAddHostLocked(record.Name)
@@ -38,12 +40,20 @@ func (h *Hub) SetRegistry(records []*membership.HostRecord, isAnnounced func(nam
 		case registered[key]:
 		case host.IsConnected():
 			registered[key] = h.registered[key] // Checked again at the next change.
+			h.mergeArchivedLocked(host)
 		case h.registered[key] || !isAnnounced(host.Name):
 			delete(h.hosts, key)
 		}
 	}
 	h.registered = registered
 	h.fleetVersion.Add(1)
+}
+
+// mergeArchivedLocked marks a host that has returned without the buffer of its archived record. It may have served requests until then.
+func (h *Hub) mergeArchivedLocked(host *Host) {
+	if record := h.archived[host.Name]; record != nil && record.Incarnation != host.GetInfo().Incarnation && !host.IsReincarnated() {
+		host.mergeInfo(model.HostInfo{Incarnation: record.Incarnation}, false)
+	}
 }
 
 // ListResponsiveHosts implements membership.Fleet.

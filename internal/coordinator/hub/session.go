@@ -107,6 +107,7 @@ func (h *Hub) recordHelloLocked(host *Host, hello *wire.Hello) {
 	host.hello.Store(new(*hello))
 	host.lastHeardAt.Store(new(time.Now()))
 	host.mergeInfo(hello.HostInfo, true)
+	h.mergeArchivedLocked(host)
 	h.fleetVersion.Add(1)
 }
 

@@ -33,7 +33,8 @@ type Departure struct {
 	IdleTime time.Duration `json:"idle_ns,omitempty"`
 	// StateVersion is that of the commit. It distinguishes two departures of a host.
 	StateVersion uint64 `json:"state_version,omitempty"`
-	// IsArchived means that the host expired more than model.LateWindow ago. Only status pages use its record.
+	// IsArchived means that the host expired more than model.LateWindow ago. Its record serves status pages,
+	// and shows whether the host has kept its buffer if it returns.
 	IsArchived bool `json:"archived,omitempty"`
 }
 
