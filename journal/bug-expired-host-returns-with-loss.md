@@ -10,6 +10,14 @@ A model that tested the first fix on the real programs, and wrote none of the co
 - **Test:** `TestLossOfAnExpiredHostIsListedAfterItsReturn`, and the oracle of `TestSimulation`, which no longer excuses a host that has returned. The search for old traces has no test.
 - **Cost:** A host that is down for longer than `--host-expiry` and returns with a loss, as after a slow reboot, makes up to 10 minutes of traces `incomplete`, with one more
   revision each. Not measured. The record has the new fields `absences` and `position`, which earlier releases ignore.
-- **Remains:** A host that returns with a new buffer over 10 minutes after its expiry is a new host to the registry.
 
-**Open.** No fix of that was attempted. test/knownissues has an expected failure.
+## Second fix: a return after over 10 minutes
+
+- **Cause:** The registry archives a host 10 minutes after its expiry, and it then returned as a new host, whose buffer had replaced none. An election just after the return of
+  any archived host also lost the absence, because the record did not say whether a former host had been checked.
+- **Fix:** A coordinator compares the announced incarnation with the archived one. The announcement carries the result, so the replicated state machine is unchanged.
+  A new leader adds an absence for each expired former host that is registered again and not marked `returned`.
+- **Test:** `TestArchivedHostThatReturnsWithANewBufferIsReincarnated`, `TestLostBufferIsListedAfterTheReturnOfAnArchivedHost`.
+- **Cost:** A new machine with the name of an expired host makes up to 10 minutes of traces `incomplete`, however long ago that expired. Draining or decommissioning the old one avoids it.
+  The record has the optional field `returned`. Not measured.
+- **Limit:** The registry archives 1,000 hosts, and a shard remembers 1,024 departures.

@@ -26,3 +26,17 @@ func TestOverwriteOfATraceWithTheSameKeyIsNotListed(t *testing.T) {
 	cluster.runFor(15 * time.Second)
 	require.Equal(t, "complete with 1 spans", request.String(), testutil.KnownIssue)
 }
+
+func TestTraceWithNoRootListsALossOfAnyAge(t *testing.T) {
+	jobAt := model.LateWindow + time.Minute
+	if testutil.StartKnownIssue(t) {
+		jobAt = time.Minute
+	}
+	s := newFixedSchedule(t, model.InputStock)
+	s.addVisit(s.b, s.addCall(simulatedCall{caller: s.root, isUnrecorded: true}, s.b), jobAt, jobAt)
+	s.scheduleAt(15*time.Second, s.a.loseBuffer)
+	s.runUntil(jobAt + time.Second)
+	s.trigger("b")
+	s.runFor(45 * time.Second)
+	require.Contains(t, s.String(), "a buffer_lost", testutil.KnownIssue)
+}
