@@ -18,4 +18,4 @@
 - **Test:** The case "unrecorded attempt before the failure" of `TestResubmissionIsVerifiedUpToItsFirstAttempt`.
 - **Cost:** A resubmission that joins a trace with no status yet extends its period.
 
-**Open.** A [second fix](bug-resubmission-after-election.md) covers a takeover and some elections. The case uses an election; the other conditions were not tried. test/knownissues has an expected failure.
+**Open.** [Later fixes](bug-resubmission-after-election.md) cover a takeover and an election before the resubmission. An election during its round remains, which is an expected failure in test/knownissues.

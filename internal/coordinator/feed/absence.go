@@ -24,6 +24,15 @@ func (t *Tracker) addAbsence(added Absence) {
 		h.absences = slices.Delete(h.absences, index, index+1)
 	}
 	h.absences, h.hasChanged = append(h.absences, added), true
+	h.addedAbsenceCount++
+}
+
+// CountAddedAbsences returns the count of the absences that this term has added or extended.
+func (t *Tracker) CountAddedAbsences() int { return t.history.addedAbsenceCount }
+
+// CountCheckedAbsences is CountAddedAbsences without those that are still to be checked.
+func (t *Tracker) CountCheckedAbsences() int {
+	return t.history.addedAbsenceCount - len(t.history.absences)
 }
 
 func (h *history) findAbsence(name string) int {

@@ -69,6 +69,8 @@ type history struct {
 	// hasJoin says that a host that the registry lacks has joined since the last record, which listed recordedCount hosts.
 	hasJoin       bool
 	recordedCount int
+
+	addedAbsenceCount int
 }
 
 func (h *history) hasOnlyNewBuffers() bool { return h.hasNewBuffer && !h.hasOldBuffer }

@@ -25,3 +25,22 @@ func TestClockJumpMovesTheEndOfAPeriod(t *testing.T) {
 		})
 	}
 }
+
+// The second trigger follows the limit of the first round's period.
+func TestClockJumpMovesTheTimeOfADeferredTrigger(t *testing.T) {
+	const missed, secondTriggerAt = 20 * time.Second, 35 * time.Second
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.callHost(s.c, simulatedCall{})
+	s.visits[1].isKilled = true // The first round waits for this callee.
+	s.triggerAfterRequest()
+	s.runUntil(secondTriggerAt)
+	s.electLeader()
+	s.trigger("a")
+	s.runFor(time.Millisecond)
+	s.b.losses = append(s.b.losses, simulatedLoss{secondTriggerAt + missed - 2*time.Second, secondTriggerAt + missed - time.Second, model.ReasonSpansDropped})
+	s.now += missed
+	s.engine.HandlePause(s.now, missed)
+	s.engine.HandleClockJump(s.now, missed)
+	s.runFor(time.Minute)
+	s.requireListed("b", model.ReasonSpansDropped)
+}

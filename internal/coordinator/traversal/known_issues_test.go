@@ -40,3 +40,16 @@ func TestTraceWithNoRootListsALossOfAnyAge(t *testing.T) {
 	s.runFor(45 * time.Second)
 	require.Contains(t, s.String(), "a buffer_lost", testutil.KnownIssue)
 }
+
+func TestResubmissionChangesNoStatusIfItsLeaderFails(t *testing.T) {
+	isControl, s := testutil.StartKnownIssue(t), newFixedSchedule(t, model.InputLibrary)
+	s.triggerAfterRequest()
+	s.requireTrace(2*time.Second, "complete with 1 spans")
+	s.d.stop()
+	s.runFor(time.Second)
+	if s.resubmitTrigger(3 * time.Second); !isControl {
+		s.electLeader()
+	}
+	s.runFor(15 * time.Second)
+	require.Equal(t, "complete with 1 spans", s.String(), testutil.KnownIssue)
+}

@@ -25,10 +25,10 @@ func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []b
 		facts.Start, facts.End, facts.TriggeredAt = t.facts.Start, t.facts.End, t.facts.TriggeredAt
 		stored.Progress.HostStarts = nil
 	}
+	v.matchResubmission(t, stored) // A corrected end may be later than the hosts have verified.
 	if facts.End = v.tracker.CorrectTime(facts.End); isUnknown {
 		facts.Start, stored.Progress.HostStarts, stored.Progress.Flags = -manifest.MaxTime, nil, stored.Progress.Flags|manifest.TraceStartKnown
 	}
-	v.matchResubmission(t, stored)
 	if stored.Status != model.StatusComplete && (!t.isNamed || t.isResubmitted) {
 		t.waitStart = min(t.waitStart, stored.Progress.WaitStart) // A late span does not repeat a wait that has failed.
 	}

@@ -8,8 +8,48 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
-// maxAgeError is the time by which the age of a resubmission may fall short, through rounding, transit and its commit.
-const maxAgeError = 250 * time.Millisecond
+const (
+	// maxAgeError is the time by which the age of a resubmission may fall short, through rounding, transit and its commit.
+	maxAgeError = 250 * time.Millisecond
+	// maxCorrectionWait is the longest time for which a resubmission waits for the correction of the shard time.
+	maxCorrectionWait = 2 * time.Second
+)
+
+// isComparable reports whether the shard time has counted all the time since the end of a stored period.
+func (v *verifier) isComparable(stored *manifest.Manifest) bool {
+	return stored.Facts.End >= v.termStart || v.tracker.IsClockCorrected()
+}
+
+func (e *Engine) awaitsCorrection(t *trace) bool {
+	return t.isResubmitted && !e.tracker.IsClockCorrected() && e.now < t.startedAt+maxCorrectionWait
+}
+
+// postponeLoad reports whether the first load of t must be repeated, because matchResubmission cannot use its revisions yet.
+func (e *Engine) postponeLoad(t *trace, revisions []model.Revision) bool {
+	if t.isLoaded || !e.awaitsCorrection(t) {
+		return false
+	}
+	if stored, isValid := decodeLastManifest(revisions); !isValid || e.verifier.isComparable(&stored) {
+		return false
+	}
+	e.postponedLoads = append(e.postponedLoads, t)
+	return true
+}
+
+func (e *Engine) startPostponedLoads() {
+	e.postponedLoads = slices.DeleteFunc(e.postponedLoads, func(t *trace) bool {
+		isDue := !e.awaitsCorrection(t)
+		if isDue {
+			e.startLoad(t, false)
+		}
+		return isDue
+	})
+}
+
+// deferResubmission precedes deferTrigger for a named trigger that arrives during the commit of the status.
+func (t *trace) deferResubmission(fedAt, age time.Duration) {
+	t.isNextResubmitted, t.attemptedAt = age > 0 && (t.isNextResubmitted || !t.hasNextRound), max(t.attemptedAt, fedAt-age)
+}
 
 // matchResubmission recognizes a round whose triggers a stored revision has already recorded. Any other resubmission is
 // accepted only now, so it is verified up to now.
@@ -17,16 +57,15 @@ func (v *verifier) matchResubmission(t *trace, stored *manifest.Manifest) {
 	isNew := func(trigger model.Trigger) bool {
 		return !slices.ContainsFunc(stored.Triggers, func(listed model.Trigger) bool { return listed.Name == trigger.Name && listed.Host == trigger.Host })
 	}
-	isComparable := stored.Facts.End >= v.termStart || v.tracker.IsClockCorrected() // The shard time may still lack an outage.
-	t.isResubmitted = t.isResubmitted && isComparable && t.attemptedAt <= stored.Facts.End+maxAgeError && !slices.ContainsFunc(t.triggers, isNew)
+	t.isResubmitted = t.isResubmitted && v.isComparable(stored) && t.attemptedAt <= stored.Facts.End+maxAgeError && !slices.ContainsFunc(t.triggers, isNew)
 	if t.isResubmitted {
-		t.namedAt, t.matchedReturnCount = stored.Facts.End, v.tracker.ReturnCount
-		t.isRepetition = stored.Status == model.StatusComplete && len(v.tracker.ListAbsences()) == 0
+		t.namedAt, t.isRepetition = stored.Facts.End, stored.Status == model.StatusComplete
 	}
 }
 
 // keepsStatus reports whether the round would not exist without a resubmission, and has added nothing to the period. A host's
-// later loss interval then does not count, as for any finished trace. The return of an expired host may correct such traces.
+// later loss interval then does not count, as for any finished trace. The return of an expired host may correct such traces,
+// and the search for those skips t.
 func (v *verifier) keepsStatus(t *trace) bool {
-	return t.isRepetition && t.facts.End == t.namedAt && t.matchedReturnCount == v.tracker.ReturnCount
+	return t.isRepetition && t.facts.End == t.namedAt && t.absenceCount == v.tracker.CountAddedAbsences()
 }

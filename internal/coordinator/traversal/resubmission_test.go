@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -16,7 +18,8 @@ func TestResubmissionAfterAnElectionIsVerifiedUpToItsFirstAttempt(t *testing.T) 
 	}{
 		"recorded attempt":         {3 * time.Second, 0, true, unchanged},
 		"unrecorded attempt":       {3500 * time.Millisecond, 0, true, listed},
-		"clock is not corrected":   {3 * time.Second, 0, false, listed},
+		"hosts answer later":       {3 * time.Second, 0, false, unchanged},
+		"attempt in the outage":    {3 * time.Second, 2 * time.Second, false, listed},
 		"clock is corrected later": {3 * time.Second, 2 * time.Second, true, listed},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -42,4 +45,64 @@ func TestResubmissionAfterAnElectionIsVerifiedUpToItsFirstAttempt(t *testing.T) 
 			s.requireTrace(15*time.Second, test.expected)
 		})
 	}
+}
+
+// newScheduleWithLaterLoss returns a new term in which no host has answered. The trace was complete before d reported a loss that
+// starts an export wait early.
+func newScheduleWithLaterLoss(t *testing.T) *fixedSchedule {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.triggerAfterRequest()
+	s.requireTrace(2*time.Second, "complete with 1 spans")
+	for _, host := range s.hosts {
+		host.setConnected(false)
+	}
+	s.d.losses = append(s.d.losses, simulatedLoss{requestStart, s.now, model.ReasonSpansDropped})
+	s.electLeader()
+	return s
+}
+
+func TestFirstAnswersOfATermDoNotChangeTheStatusOfAResubmission(t *testing.T) {
+	s := newScheduleWithLaterLoss(t)
+	trigger := s.resubmitTrigger(3 * time.Second)
+	for _, host := range s.hosts {
+		s.runFor(500 * time.Millisecond)
+		host.setConnected(true)
+	}
+	s.requireTrace(15*time.Second, "complete with 1 spans")
+	require.Equal(t, model.OutcomeAccepted, trigger.outcome)
+	require.True(t, s.isIdle())
+}
+
+func TestResubmissionCountsAsNewIfNoHostCorrectsTheClock(t *testing.T) {
+	s := newScheduleWithLaterLoss(t)
+	s.resubmitTrigger(3 * time.Second)
+	s.requireTrace(15*time.Second, "incomplete with 1 spans, a unreachable, b unreachable, c unreachable, d unreachable")
+}
+
+func TestResubmissionDoesNotHideTheLossOfAnExpiredHost(t *testing.T) {
+	for _, returnDelay := range []time.Duration{0, time.Second} {
+		s := newScheduleWithExpiredHost(t)
+		s.d.stop() // The round waits for it, and so outlasts the search for the absence.
+		s.b.loseBuffer()
+		s.resubmitTrigger(72 * time.Second)
+		s.runFor(returnDelay)
+		s.b.setConnected(true)
+		s.runFor(2 * time.Second)
+		s.engine.FinishAbsences(s.tracker.ListAbsences())
+		s.runFor(20 * time.Second)
+		s.requireListed("b", model.ReasonBufferLost)
+	}
+}
+
+func TestResubmissionDuringTheCommitOfTheStatusDoesNotChangeIt(t *testing.T) {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.commitDelay = 2 * time.Second
+	s.triggerAfterRequest()
+	s.requireTrace(3*time.Second, "collecting with 1 spans")
+	s.d.stop()
+	s.runFor(500 * time.Millisecond)
+	s.resubmitTrigger(3 * time.Second)
+	s.requireTrace(time.Second, "complete with 1 spans")
+	s.requireTrace(20*time.Second, "complete with 1 spans")
+	require.True(t, s.isIdle())
 }
