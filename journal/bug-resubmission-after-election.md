@@ -15,7 +15,11 @@ This continues bug-resubmission-changes-status.md. The model that wrote that fix
 | The leader loaded the trace before any host had corrected the clock, which is the usual order | It loads the trace again after the correction, or after 2 s. To the rest of the engine that is a slow load. | "hosts answer later" in the first test above, `TestResubmissionCountsAsNewIfNoHostCorrectsTheClock` |
 | A host's first answer in the term ended the exemption from later losses | Only the return of an expired host ends it. | `TestFirstAnswersOfATermDoNotChangeTheStatusOfAResubmission`, `TestResubmissionDoesNotHideTheLossOfAnExpiredHost` |
 | The resubmission arrived during the commit of the status, and the next round lacked its age | That round inherits it. | `TestResubmissionDuringTheCommitOfTheStatusDoesNotChangeIt` |
+| A further attempt joined the round and extended its period | It is compared with the stored period, like the first. | `TestResubmissionKeepsTheStatusThroughFurtherAttemptsAndAnElection` |
+| The leader failed during the round, which a silent host makes 10 s long. On the real programs that was the leadership transfer after a restart. | The coverage record lists the trace with the index of its latest trigger, so that it cannot apply to a later one. | The same |
 
-- **Cost:** A second load for each such trace, and up to 2 s if no host answers. Not measured.
-- **Remains:** A resubmission counts as new if its leader fails before the round has ended, because the log does not have its age. That needs new versions of the shard's commands
-  and snapshots, and was not built. A rule trigger that outlives its agent and a client's own retry over HTTP have no age either. So test/promises still accepts a changed status after a resubmission.
+- **Rejected:** Finishing such a round at once. The trigger could then be accepted before a late span of a reconnecting host is stored.
+- **Cost:** The optional field `repetitions` in the record. A second load for each such trace, and up to 2 s if no host answers. Not measured.
+- **Remains:** A resubmission counts as new if its leader fails before that record, which takes up to a second, if two leaders fail during its round, or above 256 resubmissions of `complete` traces in 40 s on a shard that then
+  has an election. Closing that needs the age in the shard's commands and snapshots, and so new versions of both, and was not built. A rule trigger that outlives its agent and a client's own retry
+  over HTTP have no age. So test/promises still accepts a changed status after a resubmission.

@@ -18,4 +18,4 @@
 - **Test:** The case "unrecorded attempt before the failure" of `TestResubmissionIsVerifiedUpToItsFirstAttempt`.
 - **Cost:** A resubmission that joins a trace with no status yet extends its period.
 
-**Open.** [Later fixes](bug-resubmission-after-election.md) cover a takeover and an election before the resubmission. An election during its round remains, which is an expected failure in test/knownissues.
+**Open.** [Later fixes](bug-resubmission-after-election.md) cover a takeover and most elections. One within a second of the resubmission remains, which is an expected failure in test/knownissues.

@@ -24,7 +24,7 @@ func (t *Tracker) addAbsence(added Absence) {
 		h.absences = slices.Delete(h.absences, index, index+1)
 	}
 	h.absences, h.hasChanged = append(h.absences, added), true
-	h.addedAbsenceCount++
+	h.addedAbsenceCount, h.repetitions = h.addedAbsenceCount+1, nil
 }
 
 // CountAddedAbsences returns the count of the absences that this term has added or extended.

@@ -32,9 +32,10 @@ type record struct {
 	watchRecord
 	clockRecord
 	// Hosts lists those that have left, are silent or are not in the registry.
-	Hosts     []recordedHost `json:"hosts,omitempty"`
-	Absences  []Absence      `json:"absences,omitempty"`
-	Conflicts []nameConflict `json:"conflicts,omitempty"`
+	Hosts       []recordedHost `json:"hosts,omitempty"`
+	Absences    []Absence      `json:"absences,omitempty"`
+	Conflicts   []nameConflict `json:"conflicts,omitempty"`
+	Repetitions []repetition   `json:"repetitions,omitempty"`
 }
 
 type recordedHost struct {
@@ -71,6 +72,7 @@ type history struct {
 	recordedCount int
 
 	addedAbsenceCount int
+	repetitions       []repetition
 }
 
 func (h *history) hasOnlyNewBuffers() bool { return h.hasNewBuffer && !h.hasOldBuffer }
@@ -186,6 +188,8 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	h.recordedAt, h.hasChanged, h.hasJoin = now, false, false
 	next := record{Time: now, watchRecord: h.watch, clockRecord: t.getClockRecord(now), KnownSince: h.knownSince, MinBufferStart: h.inherited.MinBufferStart}
 	h.expireAbsences(now)
+	h.expireRepetitions(now)
+	next.Repetitions = h.repetitions
 	if next.Absences, next.Conflicts = h.absences, h.conflicts; h.hasOnlyNewBuffers() {
 		next.MinBufferStart = t.options.CommittedAt
 	}

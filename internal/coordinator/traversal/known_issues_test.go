@@ -41,7 +41,7 @@ func TestTraceWithNoRootListsALossOfAnyAge(t *testing.T) {
 	require.Contains(t, s.String(), "a buffer_lost", testutil.KnownIssue)
 }
 
-func TestResubmissionChangesNoStatusIfItsLeaderFails(t *testing.T) {
+func TestResubmissionChangesNoStatusIfItsLeaderFailsAtOnce(t *testing.T) {
 	isControl, s := testutil.StartKnownIssue(t), newFixedSchedule(t, model.InputLibrary)
 	s.triggerAfterRequest()
 	s.requireTrace(2*time.Second, "complete with 1 spans")

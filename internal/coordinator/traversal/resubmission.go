@@ -54,13 +54,44 @@ func (t *trace) deferResubmission(fedAt, age time.Duration) {
 // matchResubmission recognizes a round whose triggers a stored revision has already recorded. Any other resubmission is
 // accepted only now, so it is verified up to now.
 func (v *verifier) matchResubmission(t *trace, stored *manifest.Manifest) {
-	isNew := func(trigger model.Trigger) bool {
-		return !slices.ContainsFunc(stored.Triggers, func(listed model.Trigger) bool { return listed.Name == trigger.Name && listed.Host == trigger.Host })
-	}
+	isNew := func(trigger model.Trigger) bool { return !containsTrigger(stored.Triggers, trigger) }
 	t.isResubmitted = t.isResubmitted && v.isComparable(stored) && t.attemptedAt <= stored.Facts.End+maxAgeError && !slices.ContainsFunc(t.triggers, isNew)
 	if t.isResubmitted {
 		t.namedAt, t.isRepetition = stored.Facts.End, stored.Status == model.StatusComplete
+		v.recordRepetition(t)
 	}
+}
+
+func (v *verifier) recordRepetition(t *trace) {
+	if t.isRepetition && !t.hasNextRound && t.absenceCount == v.tracker.CountAddedAbsences() {
+		v.tracker.AddRepetition(v.now, t.id, t.triggerIndex)
+	}
+}
+
+// joinRepetition replaces recordTrigger, and returns true, for a trigger that adds nothing to a round of resubmissions: a further
+// attempt, or the renewal after an election.
+func (e *Engine) joinRepetition(t *trace, trigger model.Trigger, fedAt, age time.Duration) bool {
+	switch {
+	case t.state == stateFinishing || !t.isResubmitted:
+		return false
+	case t.isResumedRepetition && trigger.Name == "" && trigger.Host == "":
+		t.isResumedRepetition = false
+	case !t.isRepetition || age == 0 || fedAt-age > t.namedAt+maxAgeError:
+		return false
+	default:
+		if e.activateTrace(t); !containsTrigger(t.triggers, trigger) {
+			return false
+		}
+	}
+	wasRepetition := t.isRepetition
+	e.verifier.recordTrigger(t, fedAt, 0, false)
+	t.isRepetition = wasRepetition
+	e.verifier.recordRepetition(t)
+	return true
+}
+
+func containsTrigger(triggers []model.Trigger, trigger model.Trigger) bool {
+	return slices.ContainsFunc(triggers, func(listed model.Trigger) bool { return listed.Name == trigger.Name && listed.Host == trigger.Host })
 }
 
 // keepsStatus reports whether the round would not exist without a resubmission, and has added nothing to the period. A host's

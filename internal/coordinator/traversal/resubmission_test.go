@@ -81,16 +81,21 @@ func TestResubmissionCountsAsNewIfNoHostCorrectsTheClock(t *testing.T) {
 
 func TestResubmissionDoesNotHideTheLossOfAnExpiredHost(t *testing.T) {
 	for _, returnDelay := range []time.Duration{0, time.Second} {
-		s := newScheduleWithExpiredHost(t)
-		s.d.stop() // The round waits for it, and so outlasts the search for the absence.
-		s.b.loseBuffer()
-		s.resubmitTrigger(72 * time.Second)
-		s.runFor(returnDelay)
-		s.b.setConnected(true)
-		s.runFor(2 * time.Second)
-		s.engine.FinishAbsences(s.tracker.ListAbsences())
-		s.runFor(20 * time.Second)
-		s.requireListed("b", model.ReasonBufferLost)
+		for _, hasElection := range []bool{false, true} {
+			s := newScheduleWithExpiredHost(t)
+			s.d.stop() // The round waits for it, and so outlasts the search for the absence.
+			s.b.loseBuffer()
+			s.resubmitTrigger(72 * time.Second)
+			s.runFor(returnDelay)
+			s.b.setConnected(true)
+			s.runFor(2 * time.Second)
+			s.engine.FinishAbsences(s.tracker.ListAbsences())
+			if s.runFor(1500 * time.Millisecond); hasElection {
+				s.electLeader()
+			}
+			s.runFor(20 * time.Second)
+			s.requireListed("b", model.ReasonBufferLost)
+		}
 	}
 }
 
@@ -105,4 +110,45 @@ func TestResubmissionDuringTheCommitOfTheStatusDoesNotChangeIt(t *testing.T) {
 	s.requireTrace(time.Second, "complete with 1 spans")
 	s.requireTrace(20*time.Second, "complete with 1 spans")
 	require.True(t, s.isIdle())
+}
+
+// The round of the first resubmission waits 10 s for d.
+func TestResubmissionKeepsTheStatusThroughFurtherAttemptsAndAnElection(t *testing.T) {
+	const unchanged, listed = "complete with 1 spans", "incomplete with 1 spans, d unreachable"
+	resubmit := func(s *fixedSchedule) { s.resubmitTrigger(3 * time.Second) }
+	resubmitLaterTrigger := func(s *fixedSchedule) { s.resubmitTrigger(6 * time.Second) }
+	trigger := func(s *fixedSchedule) { s.trigger("a"); s.runFor(time.Millisecond) }
+	elect := func(s *fixedSchedule) { s.electLeader() }
+	wait := func(s *fixedSchedule) { s.runFor(1500 * time.Millisecond) }
+	for name, test := range map[string]struct {
+		steps    []func(*fixedSchedule)
+		expected string
+	}{
+		"attempt":                      {[]func(*fixedSchedule){resubmit}, unchanged},
+		"election":                     {[]func(*fixedSchedule){elect}, unchanged},
+		"attempt before election":      {[]func(*fixedSchedule){resubmit, wait, elect}, unchanged},
+		"attempt at election":          {[]func(*fixedSchedule){elect, resubmit}, unchanged},
+		"attempt after election":       {[]func(*fixedSchedule){elect, wait, resubmit}, unchanged},
+		"later trigger's attempt":      {[]func(*fixedSchedule){resubmitLaterTrigger}, listed},
+		"later trigger's, at election": {[]func(*fixedSchedule){elect, resubmitLaterTrigger}, listed},
+		"trigger before election":      {[]func(*fixedSchedule){trigger, elect}, listed},
+		"trigger, attempt, election":   {[]func(*fixedSchedule){trigger, resubmit, wait, elect}, listed},
+		"trigger at election":          {[]func(*fixedSchedule){elect, trigger}, listed},
+		"trigger after election":       {[]func(*fixedSchedule){elect, wait, trigger}, listed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newFixedSchedule(t, model.InputLibrary)
+			s.triggerAfterRequest()
+			s.requireTrace(2*time.Second, unchanged)
+			s.d.stop()
+			s.runFor(2 * time.Second)
+			resubmit(s)
+			wait(s)
+			for _, step := range test.steps {
+				step(s)
+			}
+			s.requireTrace(20*time.Second, test.expected)
+			require.True(t, s.isIdle())
+		})
+	}
 }
