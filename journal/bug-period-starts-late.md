@@ -12,7 +12,7 @@ A model that tested the real programs and wrote none of the code found it.
 
 ## Failed attempt: no start for a trace with no root
 
-A trace with a gap and no known start got an unlimited period. That lists the host in the failing case, and passes the tests of `traversal`. It was undone because it lists almost the whole fleet.
+A trace with a gap and no known start got an unlimited period. That lists the host on the real programs, and passes the tests of `traversal`. It was undone because it lists almost the whole fleet.
 In a simulated fleet of 100 hosts, a one-second request lacked its root, an hour after an event on 98 unrelated hosts:
 
 | Event | Entries of `missing` | With the attempt |
