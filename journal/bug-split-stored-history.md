@@ -21,7 +21,6 @@ of each pack that an earlier term wrote, oldest first, and replaces a split trac
 combining revision without the earlier history now reports `storage_lost`. The test is `TestSplitTraceIsIncompleteAfterItsFirstHistoryHasExpired`, which fails without that.
 Hiding the later history was rejected, because its own trigger may still be within the retention.
 
-**What remains.** The check does not notice a split history that a third trigger had copied into one page before the upgrade, if its original packs have expired too. It is whole, but only
-the terms of its later history find it.
-
-**Open.** No fix of that was attempted. The case writes such a page itself, without an earlier release. test/knownissues has an expected failure.
+**Copies.** A third trigger could copy both histories into one page before the upgrade. Once the originals had expired, the index showed an ordinary trace, and only the terms of the later history found it.
+Such a trace was accepted before the shard's oldest pack was sealed, so the check also reads the pages of those traces. That is about one pack for each shard, and the restored traces; not timed. The test is
+`TestSearchFindsASplitHistoryThatWasCopiedIntoOnePage`, which fails without it. It writes the page itself, without an earlier release.

@@ -102,10 +102,13 @@ func (s *Shard) limitExpiry(state *catalog.Catalog, startPosition int64) int64 {
 	if err != nil && s.checkIndexProgress() == nil {
 		return state.StartPosition // The index is being rebuilt, and a collection may have loaded its trace before that.
 	}
-	if err != nil { // An index that cannot advance must not stop the expiry, which may be what removes the damage.
+	if err != nil {
 		indexedPosition, _ := s.index.GetPositions()
 		expiring.EndPosition = min(startPosition, indexedPosition)
-		locations, _ = s.index.FindPages(&expiring, ids)
+		if locations, err = s.index.FindPages(&expiring, ids); err != nil {
+			expiring.EndPosition = state.StartPosition
+		}
+		startPosition = min(startPosition, s.limitUnindexedExpiry(state, ids, expiring.EndPosition))
 	}
 	for index, pages := range locations {
 		if len(pages) > 0 && pages[0].Position < startPosition {
@@ -113,6 +116,29 @@ func (s *Shard) limitExpiry(state *catalog.Catalog, startPosition int64) int64 {
 		}
 	}
 	return startPosition
+}
+
+// limitUnindexedExpiry is limitExpiry for the pack at position, at which the index has stalled. That pack may hold any of ids, so it
+// is kept for the retention of each trigger that may have a claim on it. Later triggers do not count, and the pack expires before
+// its successors, because its expiry may be what removes the damage.
+func (s *Shard) limitUnindexedExpiry(state *catalog.Catalog, ids []model.TraceID, position int64) int64 {
+	pack, _ := state.FindPackAt(max(position, state.StartPosition))
+	failure, config := s.indexer.failure.Load(), &s.node.config
+	if failure == nil || failure.position < state.StartPosition { // The index is about to advance.
+		return pack.Position
+	}
+	// A trigger from before the stall may have loaded its trace, even if the pack was due by then.
+	lastClaimAt := max(pack.WrittenAtUnixMicro+(config.Retention+config.getExpiryMargin()).Microseconds(), failure.startTime.UnixMicro())
+	retainedSince := s.clock.getTime().Add(-config.Retention).UnixMicro()
+	hasClaim := func(trigger model.Trigger) bool {
+		return trigger.Name != "" && trigger.AcceptedAtUnixMicro > retainedSince && trigger.AcceptedAtUnixMicro <= lastClaimAt
+	}
+	for _, id := range ids {
+		if slices.ContainsFunc(s.node.coordinator.GetPendingTriggers(s.number, id), hasClaim) {
+			return pack.Position
+		}
+	}
+	return pack.GetEndPosition()
 }
 
 // findRequiredPosition returns the position of the oldest pack that a pending trace needs. Its oldest page is at pagePosition.

@@ -11,8 +11,8 @@ const (
 	minClockLag = time.Second
 )
 
-// retentionClock is the local clock, advanced to that of a majority of the voters. Expiry uses the majority's time, so the
-// packs of a leader whose clock is behind would otherwise expire early.
+// retentionClock is the local clock, advanced to majorityTime.latest. Expiry uses majorityTime.earliest, so the packs of a
+// leader whose clock is behind would otherwise expire early.
 type retentionClock struct {
 	lag        atomic.Int64 // A time.Duration.
 	comparedAt atomic.Pointer[time.Time]
@@ -33,11 +33,11 @@ func (s *Shard) compareClocksIfDue() error {
 // compareClocks keeps the last lag if no majority answers.
 func (s *Shard) compareClocks(now time.Time) {
 	startTime := time.Now()
-	majorityTime := s.fetchMajorityTime(now)
-	if majorityTime.IsZero() || len(s.group.GetReplicas()) == 0 {
+	latestTime := s.fetchMajorityTime(now).latest
+	if latestTime.IsZero() || len(s.group.GetReplicas()) == 0 {
 		return
 	}
-	lag := majorityTime.Sub(now)
+	lag := latestTime.Sub(now)
 	if lag < minClockLag+time.Since(startTime) { // A peer reads its clock when the request arrives.
 		lag = 0
 	}

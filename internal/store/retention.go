@@ -33,7 +33,7 @@ func (r *retentionEnforcer) enforce(now time.Time) error {
 	startPosition, size := planExpiry(state, config, now)
 	if isLeading && startPosition > state.StartPosition {
 		// Deletion is irreversible, so this node's clock alone does not decide it.
-		startPosition, size = planExpiry(state, config, s.fetchMajorityTime(now))
+		startPosition, size = planExpiry(state, config, s.fetchMajorityTime(now).earliest)
 	}
 	overSizeCap := config.exceedsSizeCap(size)
 	if !isLeading || startPosition <= state.StartPosition {
@@ -156,17 +156,21 @@ func (s *Shard) sealPack(ctx context.Context, term uint64, open catalog.Pack) er
 	return s.propose(ctx, catalog.EncodeSeal(open.ID))
 }
 
-// fetchMajorityTime returns the latest time that the clocks of a majority of the voters have reached, or the zero time
-// if no majority answers. now is the clock of this node, which must be a voter.
-func (s *Shard) fetchMajorityTime(now time.Time) time.Time {
+// majorityTime bounds the latest time that the clocks of a majority of the voters have reached. The bounds differ only if a
+// voter is silent, because its clock may be behind or ahead of all others.
+type majorityTime struct{ earliest, latest time.Time }
+
+// fetchMajorityTime returns zero times if no majority answers. now is the clock of this node, which must be a voter.
+func (s *Shard) fetchMajorityTime(now time.Time) majorityTime {
 	voters := slices.DeleteFunc(s.peers.ListPeers(), func(replica Replica) bool { return !replica.Voter })
 	times := slices.AppendSeq([]time.Time{now}, maps.Values(peer.QueryAll[time.Time](s.ctx, peer.PollTimeout, s.peers, voters, "/time", struct{}{})))
-	majority := (len(voters)+1)/2 + 1
+	voterCount := len(voters) + 1
+	majority := voterCount/2 + 1
 	if len(times) < majority {
-		return time.Time{}
+		return majorityTime{}
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	return times[len(times)-majority]
+	return majorityTime{earliest: times[len(times)-majority], latest: times[voterCount-majority]}
 }
 
 func serveTime(context.Context, struct{}) (time.Time, error) { return time.Now(), nil }

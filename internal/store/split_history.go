@@ -148,7 +148,7 @@ func (s *Shard) mergeHistoriesOfPack(term uint64, pack catalog.Pack) (failure er
 	var ids []model.TraceID
 	failure = s.readIndexed(ctx, func(state *catalog.Catalog) (err error) {
 		if ids = nil; !state.IsGarbage(pack.ID) {
-			ids, err = s.listSplitCandidates(state, pack)
+			ids, err = s.listSplitCandidates(ctx, state, pack)
 		}
 		return err
 	})
@@ -163,8 +163,9 @@ func (s *Shard) mergeHistoriesOfPack(term uint64, pack catalog.Pack) (failure er
 	return failure
 }
 
-// listSplitCandidates returns the traces of pack that have rows with different acceptance times, or a page in another pack.
-func (s *Shard) listSplitCandidates(state *catalog.Catalog, pack catalog.Pack) (candidates []model.TraceID, err error) {
+// listSplitCandidates returns the traces of pack that have rows with different acceptance times, a page in another pack,
+// or a page with copies of several histories.
+func (s *Shard) listSplitCandidates(ctx context.Context, state *catalog.Catalog, pack catalog.Pack) (candidates []model.TraceID, err error) {
 	const lookupBatchSize = 1024
 	rows, err := s.listPackRows(state, pack)
 	if err != nil {
@@ -182,18 +183,40 @@ func (s *Shard) listSplitCandidates(state *catalog.Catalog, pack catalog.Pack) (
 	isOutside := func(page index.Location) bool {
 		return page.Position < pack.Position || page.Position >= pack.GetEndPosition()
 	}
+	// Only the page shows that it holds copies whose originals have expired. Such a trace was accepted before the oldest pack was sealed.
+	oldestPack, _ := state.FindPackAt(state.StartPosition)
 	for batch := range slices.Chunk(ids, lookupBatchSize) {
 		locations, err := s.index.FindPages(state, batch)
 		if err != nil {
 			return nil, err
 		}
+		var oldIDs []model.TraceID
+		var oldLocations [][]index.Location
 		for rank, id := range batch {
 			if hasSeveralTimes[id] || slices.ContainsFunc(locations[rank], isOutside) {
 				candidates = append(candidates, id)
+			} else if acceptanceTimes[id] <= oldestPack.WrittenAtUnixMicro {
+				oldIDs, oldLocations = append(oldIDs, id), append(oldLocations, locations[rank])
+			}
+		}
+		candidates = append(candidates, s.selectSplitTraces(ctx, state, oldIDs, oldLocations)...)
+	}
+	return candidates, nil
+}
+
+// selectSplitTraces returns those of ids that are split or cannot be read. It holds one trace for each concurrent read.
+func (s *Shard) selectSplitTraces(ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location) (selected []model.TraceID) {
+	stride := max(1, s.backend.GetReadConcurrency())
+	for start := 0; start < len(ids); start += stride {
+		end := min(start+stride, len(ids))
+		traces, readErr := s.readPages(ctx, state, ids[start:end], locations[start:end], false)
+		for rank := range traces {
+			if isSplit, err := traces[rank].isSplit(); isSplit || err != nil || readErr != nil {
+				selected = append(selected, ids[start+rank])
 			}
 		}
 	}
-	return candidates, nil
+	return selected
 }
 
 // isSplit reports whether a later page starts the trace again, or the last page describes only a part of it.
