@@ -15,7 +15,16 @@ read of its body checks the clock. The leader inspects each erased pack again af
 
 **Failed attempt.** The first fix only listed the keys before the upload. A pause after that listing brought the bytes back until the next purge, and an erasure under the same key went unnoticed.
 
-**What remains.** A request that the network or a suspended virtual machine holds for longer than the deadline is erased by the next purge, change of leader or daily sweep. A conditional upload does not close
-that: the successor may never create the key that the condition would test.
+**Delayed uploads.** A request that the network or a suspended virtual machine held beyond its deadline stayed in the bucket until the daily sweep. The leader now repeats the inspection at doubling intervals
+for over 30 minutes, so such an upload lasts about as long as it was delayed. A service that checks the 15 minutes of a signature accepts no later one. That costs up to 8 inspections of an erased pack instead of one, after
+each erasure and change of leader. The same test covers it.
 
-**Open.** No fix of that was built. The case repeats the upload in one process, after the last inspection. test/knownissues has an expected failure.
+**What remains.** The spans are in the bucket from the arrival of such an upload until the next inspection. Only the service could refuse it:
+
+| Way | Why not |
+|---|---|
+| A conditional upload | The successor may never create the key that the condition would test. |
+| A presigned URL that expires at the deadline | A coordinator whose clock is 10 s behind the service's could not write at all. |
+| Multipart uploads, which the successor aborts | It needs further permissions in every bucket policy, and three requests for each segment. |
+
+**Open.** test/knownissues has an expected failure.

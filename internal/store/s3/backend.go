@@ -49,8 +49,8 @@ type Backend struct {
 	sweptState catalog.Catalog
 	// erasedBytes holds the size of each Pack.Erased that is known to be applied to the objects.
 	erasedBytes map[catalog.PackID]int64
-	// recheckTimes holds the time after which no upload with bytes from before the last erasure of a pack can arrive.
-	recheckTimes map[catalog.PackID]time.Time
+	// rechecks holds the schedule of the inspections for an upload with bytes from before the last erasure of a pack.
+	rechecks map[catalog.PackID]recheckSchedule
 	// hasStaleVersions says that such an upload was replaced, so that a versioned bucket still holds it.
 	hasStaleVersions bool
 	// rewriteTimeout replaces the result of getRewriteTimeout in tests, unless it is zero.
@@ -62,7 +62,7 @@ func NewBackend(bucket *Bucket, logID uint64) *Backend {
 	prefix := path.Join(strings.Trim(bucket.prefix, "/"), fmt.Sprintf("%016x", logID)) + "/"
 	return &Backend{
 		bucket: bucket, logID: logID, prefix: prefix, listings: make(map[catalog.PackID][]catalog.Extent),
-		erasedBytes: make(map[catalog.PackID]int64), recheckTimes: make(map[catalog.PackID]time.Time),
+		erasedBytes: make(map[catalog.PackID]int64), rechecks: make(map[catalog.PackID]recheckSchedule),
 	}
 }
 

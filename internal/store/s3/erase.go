@@ -23,12 +23,12 @@ func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, leadin
 		clear(b.erasedBytes)
 	}
 	maps.DeleteFunc(b.erasedBytes, func(id catalog.PackID, _ int64) bool { return !leading || state.IsGarbage(id) })
-	maps.DeleteFunc(b.recheckTimes, func(id catalog.PackID, _ time.Time) bool { return !leading || state.IsGarbage(id) })
+	maps.DeleteFunc(b.rechecks, func(id catalog.PackID, _ recheckSchedule) bool { return !leading || state.IsGarbage(id) })
 	for _, pack := range state.Sealed {
 		erasedBytes := pack.Erased.CountBytes()
-		recheckTime, isScheduled := b.recheckTimes[pack.ID]
+		schedule, startTime := b.rechecks[pack.ID], time.Now()
 		isChanged := erasedBytes != b.erasedBytes[pack.ID]
-		if !leading || !isChanged && (!isScheduled || time.Now().Before(recheckTime)) {
+		if !leading || !isChanged && !schedule.isDue(startTime) {
 			continue
 		}
 		isRewritten, err := b.erasePack(ctx, pack)
@@ -36,11 +36,11 @@ func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, leadin
 		if failures = errors.Join(failures, err); err != nil {
 			continue
 		}
-		if delete(b.recheckTimes, pack.ID); isChanged || isRewritten {
-			timeout := b.getRewriteTimeout(pack)
-			b.recheckTimes[pack.ID] = time.Now().Add(timeout + timeout/4) // The service needs time to commit an upload.
+		if isRewritten || erasedBytes != schedule.erasedBytes {
+			timeout := b.getRewriteTimeout(pack) // The service needs more time to commit an upload.
+			schedule = recheckSchedule{erasedBytes: erasedBytes, erasedAt: time.Now(), delay: timeout + timeout/4}
 		}
-		b.erasedBytes[pack.ID] = erasedBytes
+		b.rechecks[pack.ID], b.erasedBytes[pack.ID] = schedule.advancePast(startTime), erasedBytes
 	}
 	if b.hasStaleVersions && failures == nil {
 		b.hasStaleVersions, failures = false, b.RemoveOldVersions(ctx) // After a failure, the next purge repeats it.

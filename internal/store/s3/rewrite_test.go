@@ -74,14 +74,30 @@ func TestUploadOfAFormerLeaderDoesNotKeepErasedSpans(t *testing.T) {
 	require.True(t, hasSecret())
 	testutil.WaitUntil(t, "the leader erases an upload that met its deadline", func() bool { return erasePages() == nil && !hasSecret() })
 
-	t.Run("delayed_upload", func(t *testing.T) {
-		isControl := testutil.StartKnownIssue(t)
-		if !isControl { // The network holds the upload until the leader has inspected the pack for the last time.
-			testutil.WaitUntil(t, "the last inspection", func() bool { return erasePages() == nil && len(leader.recheckTimes) == 0 })
-		}
-		require.NoError(t, former.Write(t.Context(), encoded))
-		time.Sleep(2 * leader.rewriteTimeout)
+	// passTime moves the last erasure into the past, and runs the inspection that is then due.
+	passTime := func(duration time.Duration) {
+		schedule := leader.rechecks[id]
+		schedule.erasedAt = schedule.erasedAt.Add(-duration)
+		leader.rechecks[id] = schedule
 		require.NoError(t, erasePages())
+	}
+	for _, delay := range []time.Duration{10 * time.Second, time.Minute, 29 * time.Minute} {
+		passTime(delay)
+		require.NoError(t, former.Write(t.Context(), encoded))
+		require.True(t, hasSecret())
+		passTime(time.Since(leader.rechecks[id].erasedAt))
+		require.False(t, hasSecret(), "an upload that the network held for %s", delay)
+	}
+	passTime(2 * time.Hour)
+	require.Zero(t, leader.rechecks[id].delay, "the inspections have ended")
+	leader.RequestRecheck()
+	require.NoError(t, erasePages())
+	require.Zero(t, leader.rechecks[id].delay, "an inspection that finds nothing schedules no other")
+
+	t.Run("delayed_upload", func(t *testing.T) {
+		if isControl := testutil.StartKnownIssue(t); !isControl { // The upload arrives between two inspections.
+			require.NoError(t, former.Write(t.Context(), encoded))
+		}
 		require.False(t, hasSecret(), testutil.KnownIssue)
 	})
 }
