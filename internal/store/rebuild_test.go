@@ -66,6 +66,7 @@ func (c *testCluster) restartWithWrongFragments(indexes ...int) {
 	c.waitForEqualPackFiles()
 	blob := shard.getCatalog().ListBlobs()[0]
 	blob.Generation, blob.Fragments = blob.Generation+1, slices.Clone(blob.Fragments)
+	contentByPath := make(map[string][]byte)
 	for _, index := range indexes {
 		content, err := os.ReadFile(c.getFragmentPath(blob, index))
 		require.NoError(c.t, err)
@@ -75,10 +76,13 @@ func (c *testCluster) restartWithWrongFragments(indexes ...int) {
 		body := content[stripe.Start+fragment.HeaderBytes : stripe.End]
 		slices.Reverse(body)
 		fragment.Header{Key: key, Extent: stripe}.Append(content[:stripe.Start], body)
-		require.NoError(c.t, os.WriteFile(c.getFragmentPath(blob, index), content, 0o600))
+		contentByPath[c.getFragmentPath(blob, index)] = content
 	}
 	for _, replica := range c.replicas {
 		replica.stop()
+	}
+	for path, content := range contentByPath { // A running leader would discard them as an uncommitted rebuild.
+		require.NoError(c.t, os.WriteFile(path, content, 0o600))
 	}
 	c.commit(catalog.EncodeReplaceBlob(blob))
 	for _, replica := range c.replicas {
