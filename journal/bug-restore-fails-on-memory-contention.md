@@ -6,6 +6,14 @@
 - **Fix:** A request above 8 MiB, and any retry, is the only one in flight. A leader's refusal is 413, and the size probe goes to the shard of its trace.
 - **Test:** `TestConcurrentShardsDoNotExhaustTheRetriesOfARequest` and `TestRefusalOfAForwardedImportKeepsItsKind`. Each fails without its fix.
 - **Cost:** Large revisions are restored one at a time. On a loaded machine, that case took 127 s, and restored all but one refused trace.
-- **Remains:** A restore that `--timeout` or a failure interrupts leaves parts of traces above 8 MiB, until it is repeated.
 
-**Open.** No fix of that was attempted. test/knownissues has an expected failure.
+## An interrupted restore left a partial `complete` trace
+
+- **Cause:** A trace above 8 MiB is committed in parts. A part that ended with the revision from before the late spans read as `complete`, and any other as `collecting` for ever.
+- **Fix:** The last revision of each part but the final one is `incomplete` with an unconfirmed `storage_lost`. A reader removes that gap once the next revision of the backup follows. A leader's revision inherits it.
+  The gap is in the revision itself, so a search, a backup and an earlier release see it too.
+- **Test:** interrupted_restore_test.go, which fails without the fix.
+- **Cost:** The export sends the first parts of such a trace as `incomplete`, before the revision with its real status. A coordinator of an earlier release reads a trace that was restored in parts as `incomplete`.
+- **Rejected:** A separate marker revision after each part changes the count of revisions, so the export would repeat all earlier spans with each part. Hiding the parts until the last one needs a commit of unbounded size or a new page format.
+
+The stored spans stay readable, and a repeated restore adds the rest.

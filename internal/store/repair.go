@@ -53,6 +53,10 @@ func (m *historyMerger) mergeTrace(ctx context.Context, trace *tracePages, impor
 	if err != nil {
 		return err
 	}
+	// A part mark is no loss here, because the trace continues after it.
+	marked := imported
+	imported, isPart := history.RemoveLastPartMark(imported)
+	stored, _ = history.RemoveLastPartMark(stored)
 	hasStoredLoss, hasImportedLoss := history.HasStorageLoss(stored...), history.HasStorageLoss(imported...)
 	hasLostSegment, _ := m.state.FindLostRevision(id, 0)
 	isOwnBackup := m.options.CoveredPosition > 0
@@ -71,17 +75,20 @@ func (m *historyMerger) mergeTrace(ctx context.Context, trace *tracePages, impor
 			return err
 		}
 		if history.IsLinear(merged) && history.HasPrefix(merged, stored) {
+			if isPart {
+				merged[len(merged)-1] = marked[len(marked)-1]
+			}
 			m.appendRevisions(ctx, trace, merged[len(stored):])
 			m.countTrace(trace)
 			return nil
 		}
 	}
 	// The start of a trace that is sent in parts would be merged as one that has lost its end.
-	if !m.options.IsRepair && imported[len(imported)-1].Header.Status == model.StatusCollecting {
+	if !m.options.IsRepair && (isPart || imported[len(imported)-1].Header.Status == model.StatusCollecting) {
 		m.result.DamagedIDs = append(m.result.DamagedIDs, id)
 		return nil
 	}
-	return m.replaceTrace(ctx, imported)
+	return m.replaceTrace(ctx, marked)
 }
 
 func (m *historyMerger) countTrace(previous *tracePages) {

@@ -148,6 +148,7 @@ func (r *shardReader) visitTrace(trace *partialTrace, lastPage *segment.Page, vi
 		}
 		revisions = append(append(revisions, page.Earlier...), page.Revision)
 	}
+	history.RemoveObsoletePartMarks(revisions)
 	last := &revisions[len(revisions)-1]
 	if trace.lacksRevision || trace.locations[0].fileIndex <= r.lastDamagedIndex {
 		err = history.MarkStorageLoss(last, history.PossibleLoss, "a damaged file of the backup may have held spans of this trace")

@@ -142,7 +142,7 @@ func (r *restorer) restoreShard(ctx context.Context, directory string, files []f
 		r.countTrace(&revisions[0].Header, isUnfinished)
 		page := createPage(revisions)
 		if page.CountDecodedBytes() > maxAtomicTraceBytes && r.destination != nil {
-			if history.IsLinear(revisions) && !history.HasStorageLoss(revisions...) {
+			if unmarked, _ := history.RemoveLastPartMark(revisions); history.IsLinear(unmarked) && !history.HasStorageLoss(unmarked...) {
 				err = r.sendInParts(ctx, revisions, coveredPosition)
 			} else {
 				err = r.sendPages(ctx, []segment.Page{page}, coveredPosition)
@@ -169,14 +169,22 @@ func createPage(revisions []model.Revision) segment.Page {
 	return segment.Page{Revision: revisions[last], Earlier: revisions[:last]}
 }
 
-// sendInParts sends consecutive revisions of one trace, and the whole trace if the cluster skips a part.
+// sendInParts sends consecutive revisions of one trace, and the whole trace if the cluster skips a part. The trace is incomplete
+// until the cluster has the last part.
 func (r *restorer) sendInParts(ctx context.Context, revisions []model.Revision, coveredPosition int64) (err error) {
 	parts := restorer{destination: r.destination, requestSlots: r.requestSlots, result: RestoreResult{ClusterID: r.result.ClusterID}}
 	var skipped []segment.Page
-	requests := splitRevisions(revisions)
+	unmarked, isInterrupted := history.RemoveLastPartMark(revisions) // The source may hold an interrupted restore.
+	requests := splitRevisions(unmarked)
 	err = r.probeSizeLimit(ctx, requests[1:])
 	for index := 0; index < len(requests) && err == nil && len(skipped) == 0; index++ {
-		skipped, err = parts.sendRequest(ctx, requests[index], r.destination.RestoreSegment)
+		pages := requests[index]
+		if index < len(requests)-1 || isInterrupted {
+			err = history.AddPartMark(&pages[len(pages)-1].Revision)
+		}
+		if err == nil {
+			skipped, err = parts.sendRequest(ctx, pages, r.destination.RestoreSegment)
+		}
 	}
 	if err == nil && len(skipped) > 0 {
 		err = parts.sendPages(ctx, []segment.Page{createPage(revisions)}, coveredPosition)

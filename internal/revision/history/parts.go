@@ -1,0 +1,76 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+)
+
+// A restore commits a large trace in parts. The last revision of each part but the final one has a part mark: a gap with one of
+// these details, which ends with the revision that followed in the backup. Stored data depends on these texts.
+const (
+	finishedPartDetail   = "a restore has not stored the later revisions of this trace"
+	collectingPartDetail = "a restore has not stored the end of a collection of this trace"
+)
+
+func isPartMark(gap manifest.Missing) bool {
+	return isStorageGap(gap) && (gap.Detail == finishedPartDetail || gap.Detail == collectingPartDetail)
+}
+
+// AddPartMark makes a revision incomplete until its successor is restored.
+func AddPartMark(revision *model.Revision) error {
+	detail := finishedPartDetail
+	if revision.Header.Status == model.StatusCollecting {
+		revision.Header.Status, detail = model.StatusIncomplete, collectingPartDetail
+	}
+	return MarkStorageLoss(revision, PossibleLoss, detail)
+}
+
+// removePartMark is the inverse of AddPartMark. It reports whether revision had a mark.
+func removePartMark(revision *model.Revision) (isRemoved bool) {
+	if findLosses(*revision).data == NoLoss {
+		return false
+	}
+	stored, err := manifest.Decode(revision.Manifest)
+	index := slices.IndexFunc(stored.Gaps, isPartMark)
+	if err != nil || index < 0 {
+		return false
+	}
+	unmarked := *revision
+	if stored.Gaps[index].Detail == collectingPartDetail {
+		unmarked.Header.Status, stored.Status = model.StatusCollecting, model.StatusCollecting
+	}
+	stored.Gaps = slices.Delete(stored.Gaps, index, index+1)
+	stored.Facts.HasGap = len(stored.Gaps) > 0
+	if isRemoved = encodeManifest(&unmarked, &stored) == nil; isRemoved {
+		*revision = unmarked
+	}
+	return isRemoved
+}
+
+// RemoveLastPartMark returns revisions without the part mark of the last one, and whether it had one. It does not modify revisions.
+func RemoveLastPartMark(revisions []model.Revision) (_ []model.Revision, isRemoved bool) {
+	if len(revisions) == 0 {
+		return revisions, false
+	}
+	last := revisions[len(revisions)-1]
+	if !removePartMark(&last) {
+		return revisions, false
+	}
+	return append(slices.Clone(revisions[:len(revisions)-1]), last), true
+}
+
+// RemoveObsoletePartMarks removes the mark of each revision whose successor was restored. A successor from a leader or a merge
+// repeats the loss, so the mark then stays. It modifies revisions.
+func RemoveObsoletePartMarks(revisions []model.Revision) {
+	for index := 1; index < len(revisions); index++ {
+		previous, successor := revisions[index-1], revisions[index]
+		if !removePartMark(&previous) || !IsLinear(revisions[index-1:index+1]) {
+			continue
+		}
+		if removePartMark(&successor); !HasStorageLoss(successor) {
+			revisions[index-1] = previous
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/backup"
+)
+
+const restoredPartCount = 4
+
+// interruptedCluster fails every request after the first remainingCount, and every repair.
+type interruptedCluster struct {
+	*historyCluster
+	remainingCount int
+}
+
+var errInterrupted = &client.Error{StatusCode: http.StatusBadRequest, Message: "interrupted"}
+
+func (c *interruptedCluster) RestoreSegment(ctx context.Context, data []byte) (client.RestoreResult, error) {
+	if c.remainingCount--; c.remainingCount < 0 {
+		return client.RestoreResult{}, errInterrupted
+	}
+	return c.historyCluster.RestoreSegment(ctx, data)
+}
+
+func (*interruptedCluster) RepairTraces(context.Context, []byte, string, int64) (client.RestoreResult, error) {
+	return client.RestoreResult{}, errInterrupted
+}
+
+func (c *historyCluster) restoreParts(directory string, partCount int) error {
+	_, err := backup.Restore(c.t.Context(), &interruptedCluster{c, partCount}, directory, new(backup.Progress))
+	return err
+}
+
+// storeLargeRevisions stores a trace that a restore sends in restoredPartCount parts.
+func (c *historyCluster) storeLargeRevisions(areFinished bool) (revisions []model.Revision) {
+	for index := range restoredPartCount {
+		revision := c.buildRevision(historyTraceID, revisions, fmt.Sprint(index), "", areFinished || index == restoredPartCount-1)
+		revision.Data[0].Blocks = make([]byte, 2200<<10)
+		c.storeSegments(1, revision)
+		revisions = append(revisions, revision)
+	}
+	return revisions
+}
+
+// requireStatus checks a read and a search.
+func (c *historyCluster) requireStatus(expected model.Status, revisionCount int) {
+	c.t.Helper()
+	revisions := c.readRevisions(historyTraceID)
+	require.Equal(c.t, revisionCount, len(revisions))
+	require.Equal(c.t, expected, c.decodeLastManifest(revisions).Status)
+	for _, status := range []model.Status{model.StatusCollecting, model.StatusComplete, model.StatusIncomplete} {
+		headers, err := c.getLeaderShard().Search(c.t.Context(), model.Query{Status: status})
+		require.NoError(c.t, err)
+		require.Equal(c.t, status == expected, len(headers) == 1, "search for %s", status)
+	}
+}
+
+func TestInterruptedRestoreIsIncompleteUntilItIsRepeated(t *testing.T) {
+	t.Parallel()
+	for _, areFinished := range []bool{true, false} {
+		t.Run(fmt.Sprint("finished=", areFinished), func(t *testing.T) {
+			t.Parallel()
+			source, target := startHistoryClusters(t)
+			expected, directory := source.storeLargeRevisions(areFinished), source.createBackup()
+			for partCount := 1; partCount < restoredPartCount; partCount++ {
+				require.ErrorIs(t, target.restoreParts(directory, partCount), errInterrupted)
+				target.requireStatus(model.StatusIncomplete, partCount)
+			}
+			partialCopy := startHistoryCluster(t, source.clock)
+			partialCopy.restoreBackup(target.createBackup())
+			partialCopy.requireStatus(model.StatusIncomplete, restoredPartCount-1)
+
+			require.NoError(t, target.restoreParts(directory, restoredPartCount))
+			require.NoError(t, partialCopy.restoreParts(target.createBackup(), restoredPartCount))
+			for _, cluster := range []*historyCluster{target, partialCopy} {
+				cluster.requireStatus(model.StatusComplete, restoredPartCount)
+				for index, actual := range cluster.readRevisions(historyTraceID) {
+					require.Equal(t, expected[index].Header, actual.Header)
+					require.Equal(t, expected[index].Manifest, actual.Manifest)
+				}
+			}
+			require.Equal(t, restoredPartCount, len(target.exportSpans()), "each span is exported once")
+		})
+	}
+}
+
+func TestTriggerAfterAnInterruptedRestoreKeepsTheLoss(t *testing.T) {
+	t.Parallel()
+	source, target := startHistoryClusters(t)
+	source.storeLargeRevisions(true)
+	directory := source.createBackup()
+	require.ErrorIs(t, target.restoreParts(directory, 2), errInterrupted)
+	target.storeSpan(historyTraceID, "later", "", true)
+	target.requireStatus(model.StatusIncomplete, 3)
+	target.restoreBackup(directory)
+	revisions := target.readRevisions(historyTraceID)
+	require.Equal(t, restoredPartCount+1, len(listSpanNames(revisions)))
+	require.Equal(t, model.StatusComplete, target.decodeLastManifest(revisions).Status)
+}
