@@ -9,6 +9,11 @@
 - **Test:** `TestRepeatedTriggerCopiesATraceUpToASixteenthOfTheMemoryLimit` checks the bound.
 - **Cost:** The bound is now a sixteenth for a trace in one uncompressed frame too, which had an eighth.
 - **Remains:** With no bound, a trace with 26 MB of payload peaked at 142 MB and one with 34 MB at 176 MB, so each leader in turn could be killed.
-  A copy in parts needs a new page format, because its first page hides the stored ones.
+
+| Way out | Why not |
+|---|---|
+| Stream the copy into one large page | Each follower, and every later backup, repair and purge, holds a whole segment, so they would exceed the limit instead. |
+| Copy in parts | A page with copies hides the stored ones, so its parts need a new page format. Plain pages that repeat the revisions would be exported again, hide the trace from a search until the last one, and leave a part of it after a crash. |
+| Erase the due packs behind the retained one | They hold the later revisions of traces that start in the retained pack, which would then read as `complete` without them. |
 
 **Open.** test/knownissues has an expected failure: 50 of 130 triggers got 429 after a second trigger of a trace of 30 MB.

@@ -74,6 +74,21 @@ func (a *allocator) finishImport(term uint64) {
 	a.advanced.notifyAll()
 }
 
+// waitForPredecessors returns once each lower sequence has a location, or term is over.
+func (a *allocator) waitForPredecessors(ctx context.Context, term, sequence uint64) error {
+	for {
+		advanced := a.advanced.getChannel()
+		if state := a.getState(term); state.end.pack.Term != term || sequence <= state.lastSequence+1 {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
 func (a *allocator) assignLocation(ctx context.Context, term, sequence uint64, encoded *segment.Segment) error {
 	if encoded.Length > segment.MaxBytes {
 		return fmt.Errorf("segment has %d bytes, expected at most %d", encoded.Length, segment.MaxBytes)

@@ -2,6 +2,9 @@ package store
 
 import (
 	"context"
+	"errors"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -13,16 +16,51 @@ const (
 	maxCarriedBytes = 512 << 20
 	// carryLimitDivisor divides --memory-limit into a second bound.
 	carryLimitDivisor = 8
+	// smallCarryDivisor divides the lower bound into the memory that a segment may use without the node's permit.
+	smallCarryDivisor = 32
 )
 
-// carryBudget accounts for the memory of the copies in one segment.
-type carryBudget struct{ usedBytes int64 }
+// carryBudget accounts for the memory of the copies in one segment. Only one segment of a node at a time has large copies. Its owner calls
+// releasePermit once the segment is written.
+type carryBudget struct {
+	usedBytes int64
+	// The arguments of Shard.Write, or zeros for an import.
+	term, sequence uint64
+	heldPermit     *semaphore.Weighted
+}
+
+// acquirePermit first waits for the earlier segments of the shard, which may need the permit too and must be written first.
+func (b *carryBudget) acquirePermit(ctx context.Context, s *Shard) error {
+	err := s.allocator.waitForPredecessors(ctx, b.term, b.sequence)
+	if err == nil {
+		err = s.node.carryPermit.Acquire(ctx, 1)
+	}
+	if err == nil {
+		b.heldPermit = s.node.carryPermit
+	}
+	return err
+}
+
+func (b *carryBudget) releasePermit() {
+	if b.heldPermit != nil {
+		b.heldPermit.Release(1)
+		b.heldPermit = nil
+	}
+}
 
 // readForCopy returns a trace with its span data, or ErrLookupTooLarge if that exceeds budget.
 func (s *Shard) readForCopy(ctx context.Context, id model.TraceID, budget *carryBudget) (*tracePages, *catalog.Catalog, error) {
 	limitBytes := int64(maxCarriedBytes)
 	if memoryLimitBytes := s.node.config.MemoryLimitBytes; memoryLimitBytes > 0 {
 		limitBytes = min(limitBytes, memoryLimitBytes/carryLimitDivisor)
+	}
+	if budget.heldPermit == nil {
+		if trace, state, err := s.readWithinLimit(ctx, id, budget, limitBytes/smallCarryDivisor); !errors.Is(err, ErrLookupTooLarge) {
+			return trace, state, err
+		}
+		if err := budget.acquirePermit(ctx, s); err != nil {
+			return nil, nil, err
+		}
 	}
 	return s.readWithinLimit(ctx, id, budget, limitBytes)
 }

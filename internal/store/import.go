@@ -63,6 +63,7 @@ func (s *Shard) Import(ctx context.Context, pages []segment.Page, options Import
 	}
 	traces, state, err := s.readCurrentTraces(ctx, ids, nil)
 	merger := historyMerger{shard: s, state: state, options: options}
+	defer merger.carryBudget.releasePermit()
 	for index := 0; index < len(ids) && err == nil; index++ {
 		if !state.IsDeleted(ids[index]) {
 			err = merger.mergeTrace(ctx, &traces[index], histories[ids[index]], isPending[index])

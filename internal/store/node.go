@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
@@ -60,6 +61,7 @@ type Node struct {
 	access      bucketAccess
 	scrubReader scrub.Reader
 	mux         *http.ServeMux
+	carryPermit *semaphore.Weighted // See carryBudget.
 
 	// Start sets these.
 	coordinator Coordinator
@@ -85,7 +87,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 	node := &Node{
 		config: config, name: nodeName, network: network, mux: mux, scrubReader: scrub.NewReader(), taskGroup: newTaskGroup(logger), metrics: newMetrics(registry),
 		packBytes: config.getPackBytes(), maintenanceInterval: 300 * time.Millisecond, minSlowDelay: 250 * time.Millisecond,
-		measureDisk: filesystem.GetUsage, shards: make(map[string]*Shard),
+		measureDisk: filesystem.GetUsage, shards: make(map[string]*Shard), carryPermit: semaphore.NewWeighted(1),
 	}
 	if config.Backend == BackendS3 {
 		var err error

@@ -26,6 +26,7 @@ type historyMerger struct {
 
 func (m *historyMerger) startSegment() {
 	m.builder.Reset()
+	m.carryBudget.releasePermit()
 	m.carryBudget = carryBudget{}
 	m.retainedPack = catalog.Pack{}
 }

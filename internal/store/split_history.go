@@ -254,6 +254,7 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 		return err
 	}
 	var budget carryBudget
+	defer budget.releasePermit()
 	trace, state, err := s.readForCopy(ctx, id, &budget)
 	switch {
 	case errors.Is(err, ErrLookupTooLarge):

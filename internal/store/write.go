@@ -24,9 +24,11 @@ const minStripeBytes = 12 << 10
 func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segment.Builder) (_ []byte, err error) {
 	startTime := time.Now()
 	s.allocator.startSequence(term, sequence)
+	budget := carryBudget{term: term, sequence: sequence}
+	defer budget.releasePermit()
 	encoded := builder.GetEncoded()
 	if encoded == nil {
-		encoded, err = s.encodeSegment(ctx, term, sequence, builder)
+		encoded, err = s.encodeSegment(ctx, term, sequence, builder, &budget)
 	}
 	if err == nil {
 		err = s.allocator.assignLocation(ctx, term, sequence, encoded)
@@ -47,13 +49,12 @@ func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segme
 }
 
 // encodeSegment first makes the segment's stripe durable, if it gets one. Otherwise the span data stays in the segment.
-func (s *Shard) encodeSegment(ctx context.Context, term, sequence uint64, builder *segment.Builder) (_ *segment.Segment, err error) {
+func (s *Shard) encodeSegment(ctx context.Context, term, sequence uint64, builder *segment.Builder, budget *carryBudget) (_ *segment.Segment, err error) {
 	s.discardDeletedTraces(builder)
 	var retainedPack catalog.PackID
-	var budget carryBudget
 	if sequence != importSequence {
 		markInheritedLosses(builder)
-		if retainedPack, err = s.carryEarlierRevisions(ctx, builder, &budget); err != nil {
+		if retainedPack, err = s.carryEarlierRevisions(ctx, builder, budget); err != nil {
 			return nil, err
 		}
 	}
