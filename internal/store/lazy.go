@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
@@ -63,6 +64,10 @@ type pageLoader struct {
 func (l *pageLoader) attachToTrace(ctx context.Context, trace *tracePages, locations []index.Location) error {
 	for pageIndex, position := range trace.positions {
 		location := locations[slices.IndexFunc(locations, func(location index.Location) bool { return location.Position == position })]
+		// If that fails, a read of the whole page finds another copy, or settles the loss.
+		if trace.payloadLosses[pageIndex] == history.NoLoss && l.attachByRange(ctx, &trace.pages[pageIndex], location) {
+			continue
+		}
 		loaded, err := l.loadRevisions(ctx, location)
 		if err != nil {
 			return err

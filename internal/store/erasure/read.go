@@ -24,11 +24,14 @@ const (
 	maxWindowBytes = 4 << 20
 )
 
-// payloadRead is the state of reading one page's payload.
+// payloadRead is the state of reading one page's payload, or a part of it.
 type payloadRead struct {
 	page   *segment.Page
 	blob   catalog.Blob
+	offset int64 // Of buffer in the payload.
 	buffer []byte
+	// verify is nil if the caller verifies the bytes later.
+	verify func([]byte) error
 }
 
 // window is the part of a payload that lies in one data piece.
@@ -41,7 +44,7 @@ type window struct {
 func (r *payloadRead) iterateWindows() iter.Seq[window] {
 	return func(yield func(window) bool) {
 		stripe := r.page.Payload.Stripe.Extent
-		pieceBytes, dataOffset := stripe.Length()-fragment.HeaderBytes, r.page.Payload.Range.Start
+		pieceBytes, dataOffset := stripe.Length()-fragment.HeaderBytes, r.page.Payload.Range.Start+r.offset
 		for rest := r.buffer; len(rest) > 0; {
 			column := dataOffset % pieceBytes
 			length := min(int64(len(rest)), pieceBytes-column, maxWindowBytes)
@@ -74,16 +77,28 @@ type payloadReader struct {
 // ReadPayloads attaches the payload of each page, with one request to each node while all are intact. It reconstructs
 // a payload whose node is slow or down, or whose checksum is wrong.
 func (s *Shard) ReadPayloads(ctx context.Context, state *catalog.Catalog, pages []*segment.Page) error {
-	slowDelay, _ := s.cluster.latencies.getSlowDelay(time.Now(), "")
-	reader := payloadReader{shard: s, stallTimeout: max(minHedgeTimeout, slowDelay), failures: make(map[string]error), ranges: make(map[string][]fragment.Range)}
-	reads, now := make([]*payloadRead, len(pages)), time.Now()
+	reads := make([]*payloadRead, len(pages))
 	for index, page := range pages {
-		stripe := page.Payload.Stripe
-		blob, _ := state.FindBlob(stripe.Blob)
-		if !blob.Extents.Contains(stripe.Extent) || page.Payload.Range.End > (stripe.Extent.Length()-fragment.HeaderBytes)*int64(blob.DataCount) {
+		reads[index] = &payloadRead{page: page, buffer: make([]byte, page.Payload.Range.Length()), verify: page.AttachPayload}
+	}
+	return s.performReads(ctx, state, reads)
+}
+
+// ReadPayloadRange is ReadPayloads for the bytes of one payload from offset on. With a nil verify, it accepts damaged bytes.
+func (s *Shard) ReadPayloadRange(ctx context.Context, state *catalog.Catalog, page *segment.Page, offset int64, buffer []byte, verify func([]byte) error) error {
+	return s.performReads(ctx, state, []*payloadRead{{page: page, offset: offset, buffer: buffer, verify: verify}})
+}
+
+func (s *Shard) performReads(ctx context.Context, state *catalog.Catalog, reads []*payloadRead) error {
+	now := time.Now()
+	slowDelay, _ := s.cluster.latencies.getSlowDelay(now, "")
+	reader := payloadReader{shard: s, stallTimeout: max(minHedgeTimeout, slowDelay), failures: make(map[string]error), ranges: make(map[string][]fragment.Range)}
+	for _, read := range reads {
+		page, stripe := read.page, read.page.Payload.Stripe
+		read.blob, _ = state.FindBlob(stripe.Blob)
+		if !read.blob.Extents.Contains(stripe.Extent) || page.Payload.Range.End > (stripe.Extent.Length()-fragment.HeaderBytes)*int64(read.blob.DataCount) {
 			return fmt.Errorf("read trace %s: the catalog has no stripe %v in blob %s", page.Header.TraceID, stripe.Extent, stripe.Blob)
 		}
-		reads[index] = &payloadRead{page: page, blob: blob, buffer: make([]byte, page.Payload.Range.Length())}
 	}
 	for _, name := range s.cluster.listUnresponsive(now) {
 		reader.failures[name] = errSlowWrite
@@ -155,6 +170,7 @@ func listSources(blob *catalog.Blob, excluded fragmentSet) (sources []int) {
 
 // attemptReads reads each payload once without its excluded fragments, and returns the reads that failed.
 func (r *payloadReader) attemptReads(ctx context.Context, reads []*payloadRead, getExcluded func(*payloadRead) fragmentSet) []*payloadRead {
+	failureCount := len(r.failures)
 	for _, read := range reads {
 		excluded, isDegraded := getExcluded(read), false
 		for part := range read.iterateWindows() {
@@ -173,7 +189,12 @@ func (r *payloadReader) attemptReads(ctx context.Context, reads []*payloadRead, 
 		}
 	}
 	r.sendRequests(ctx)
-	return slices.DeleteFunc(reads, func(read *payloadRead) bool { return read.page.AttachPayload(read.buffer) == nil })
+	return slices.DeleteFunc(reads, func(read *payloadRead) bool {
+		if read.verify == nil {
+			return len(r.failures) == failureCount && len(listSources(&read.blob, getExcluded(read))) == read.blob.DataCount
+		}
+		return read.verify(read.buffer) == nil
+	})
 }
 
 func (r *payloadReader) requestWindow(read *payloadRead, part window) {

@@ -3,6 +3,7 @@ package replicated
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -82,7 +83,7 @@ func (d *disk) recoverFile(id catalog.PackID, isPack bool) error {
 	if err := d.syncPack(id); err != nil {
 		return err
 	}
-	held, err := d.scanPack(id, os.ReadFile)
+	held, err := d.scanPack(id, nil)
 	d.packs[id] = packState{held: held}
 	return err
 }
@@ -179,13 +180,24 @@ func (d *disk) write(id catalog.PackID, offset int64, data []byte) error {
 	return nil
 }
 
-// scanPack returns the valid segments of a pack file. A missing file or an I/O error means that the rest is invalid.
-func (d *disk) scanPack(id catalog.PackID, readFile func(string) ([]byte, error)) (catalog.ExtentSet, error) {
-	data, err := readFile(d.getPath(id, packSuffix))
+// readLimiter wraps a file in a reader with a limited rate.
+type readLimiter func(io.ReaderAt) io.ReaderAt
+
+// scanPack returns the valid segments of a pack file. A missing file or an I/O error means that the rest is invalid. limitRate may be nil.
+func (d *disk) scanPack(id catalog.PackID, limitRate readLimiter) (valid catalog.ExtentSet, err error) {
+	file, err := os.Open(d.getPath(id, packSuffix))
+	if err == nil {
+		defer file.Close()
+		var input io.ReaderAt = file
+		if limitRate != nil {
+			input = limitRate(file)
+		}
+		valid, err = segment.ScanValidExtents(input, d.logID, id)
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
-	return segment.FindValidExtents(data, segment.Location{LogID: d.logID, Pack: id}), nil
+	return valid, nil
 }
 
 func (d *disk) markSuspect(id catalog.PackID) {
@@ -193,9 +205,9 @@ func (d *disk) markSuspect(id catalog.PackID) {
 }
 
 // verifyPack stops holding the damaged segments of a pack, and returns them.
-func (d *disk) verifyPack(id catalog.PackID, removed catalog.ExtentSet, readFile func(string) ([]byte, error)) (catalog.ExtentSet, error) {
+func (d *disk) verifyPack(id catalog.PackID, removed catalog.ExtentSet, limitRate readLimiter) (catalog.ExtentSet, error) {
 	held := d.getState(id).held
-	valid, err := d.scanPack(id, readFile)
+	valid, err := d.scanPack(id, limitRate)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"time"
@@ -25,10 +26,10 @@ func (b *Backend) scrubPacks(ctx context.Context, state *catalog.Catalog) {
 	if index, isDue := b.scrubSchedule.SelectFile(time.Now(), len(packs)); isDue {
 		b.disk.markSuspect(packs[index].ID)
 	}
-	readFile := func(path string) ([]byte, error) { return b.ScrubReader.ReadFile(ctx, path) }
+	limitRate := func(file io.ReaderAt) io.ReaderAt { return b.ScrubReader.LimitRate(ctx, file) }
 	for _, id := range b.disk.listPacks(func(_ catalog.PackID, local packState) bool { return local.suspect }) {
 		pack, _ := state.FindPack(id)
-		damaged, err := b.disk.verifyPack(id, pack.Removed, readFile)
+		damaged, err := b.disk.verifyPack(id, pack.Removed, limitRate)
 		if err != nil {
 			b.Logger.Warn("pack verification failed", "pack", id, "error", err)
 		}

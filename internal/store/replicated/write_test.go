@@ -65,7 +65,7 @@ func TestFailedFsyncIsNotAcknowledged(t *testing.T) {
 	if err := backend.Write(t.Context(), written); err != nil {
 		t.Fatal(err)
 	}
-	if valid, err := backend.disk.scanPack(written.Pack, os.ReadFile); !valid.Contains(written.GetExtent()) {
+	if valid, err := backend.disk.scanPack(written.Pack, nil); !valid.Contains(written.GetExtent()) {
 		t.Errorf("after the retry the file has extents %v with error %v, expected %v", valid, err, written.GetExtent())
 	}
 }

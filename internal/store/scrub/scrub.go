@@ -2,6 +2,7 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math/rand/v2"
@@ -58,15 +59,27 @@ func (r Reader) ReadFile(ctx context.Context, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, length := make([]byte, status.Size()), 0
-	for chunk := range slices.Chunk(content, chunkBytes) {
-		if err := r.limiter.WaitN(ctx, len(chunk)); err != nil {
-			return nil, err
-		}
-		count, err := io.ReadFull(file, chunk)
-		if length += count; err != nil {
-			return content[:length], err
+	content := make([]byte, status.Size())
+	length, err := r.LimitRate(ctx, file).ReadAt(content, 0)
+	return content[:length], err
+}
+
+// LimitRate returns a reader of file that shares the rate of r.
+func (r Reader) LimitRate(ctx context.Context, file io.ReaderAt) io.ReaderAt {
+	return limitedFile{file, func(byteCount int) error { return r.limiter.WaitN(ctx, byteCount) }}
+}
+
+type limitedFile struct {
+	file        io.ReaderAt
+	waitForRate func(byteCount int) error
+}
+
+func (f limitedFile) ReadAt(buffer []byte, offset int64) (length int, err error) {
+	for chunk := range slices.Chunk(buffer, chunkBytes) {
+		count, err := f.file.ReadAt(chunk, offset+int64(length))
+		if length, err = length+count, cmp.Or(f.waitForRate(count), err); err != nil {
+			return length, err
 		}
 	}
-	return content, nil
+	return length, nil
 }
