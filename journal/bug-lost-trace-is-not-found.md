@@ -22,4 +22,11 @@ A search lists a trace that has no page left from its index row. The tests in lo
 **What remains.** The trace is still 404 if every index of the lost range is gone, or in a `rebuilt` shard whose survivor never had it. The surviving disks are then byte for byte those of a cluster that
 never accepted the trigger, and 404 is the only correct answer there. Answering `storage_lost` for every unknown ID would be wrong for nearly all of them. Agents forget a trace once it is stored and its late window ends.
 
+Two copies can survive in part of these cases, and neither is used:
+
+| Copy | Why not |
+|---|---|
+| An agent's watch of the trace | It ends with the late window, usually before an operator forces a recovery. It cannot tell a lost trace from a deleted one, so triggering it again would widen X14. |
+| With `--store s3`, the segments beyond the survivor's catalog | Not built. The rebuilt shard deletes them as uncommitted. They would have to be set aside before the recovery, and merged like a backup. |
+
 **Open.** No fix of the rest was built. test/knownissues has an expected failure.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -24,6 +25,8 @@ const (
 	// A coordinator that does not answer within these times is skipped.
 	appendDeletionTimeout = time.Second
 	readDeletionsTimeout  = 5 * time.Second
+	// bucketDeletionTimeout bounds the delay of a deletion in an outage of the bucket.
+	bucketDeletionTimeout = 5 * time.Second
 	// deletionLogMargin is how long a deletion stays in the log beyond --retention.
 	deletionLogMargin      = 48 * time.Hour
 	tombstonesPerRequest   = 1000
@@ -70,12 +73,19 @@ func (h replicaHost) LogTombstones(tombstones []catalog.Tombstone) error {
 	return h.node.appendDeletions(entries...)
 }
 
-// logDeletion copies a committed deletion to every coordinator that answers.
+// logDeletion copies a committed deletion to every coordinator that answers, and to the bucket.
 func (n *Node) logDeletion(ctx context.Context, ids []model.TraceID) {
+	bucketCtx, cancelBucket := context.WithTimeout(context.WithoutCancel(ctx), bucketDeletionTimeout)
+	defer cancelBucket()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), appendDeletionTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	entry := deletionlog.Entry{DeletedAt: time.Now().UTC(), TraceIDs: ids}
+	calls.Go(func() {
+		if err := n.store.LogDeletionInBucket(bucketCtx, n.cluster.GetTopology().ClusterID, entry, n.config.Store.Retention+deletionLogMargin); err != nil {
+			n.logger.Warn("the deletion log in the bucket was not updated", "error", err)
+		}
+	})
 	for _, node := range n.cluster.GetTopology().Nodes {
 		calls.Go(func() {
 			if _, err := peerrpc.Call[struct{}](ctx, n.network.Client(), node.Address, appendDeletionPath, entry); err != nil {
@@ -103,36 +113,47 @@ func (n *Node) fetchDeletionLog(ctx context.Context, address string) ([]byte, er
 	return io.ReadAll(response.Body)
 }
 
-// fetchDeletions returns the latest deletion of each trace in the logs of the coordinators that answer.
-func (n *Node) fetchDeletions(ctx context.Context) (tombstones []catalog.Tombstone) {
-	ctx, cancel := context.WithTimeout(ctx, readDeletionsTimeout)
-	defer cancel()
+// fetchDeletions returns the latest deletion of each trace in the bucket and in the logs of the coordinators that answer. The error is the bucket's.
+func (n *Node) fetchDeletions(ctx context.Context) (tombstones []catalog.Tombstone, bucketErr error) {
+	deletionTimes := make(map[model.TraceID]int64)
+	addDeletions := func(added []catalog.Tombstone) {
+		for _, tombstone := range added {
+			deletionTimes[tombstone.TraceID] = max(deletionTimes[tombstone.TraceID], tombstone.DeletedAtUnixMicro)
+		}
+	}
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
-	deletionTimes := make(map[model.TraceID]int64)
+	calls.Go(func() {
+		var stored []catalog.Tombstone
+		stored, bucketErr = n.store.ListDeletionsInBucket(ctx, n.cluster.GetTopology().ClusterID)
+		mutex.Lock()
+		defer mutex.Unlock()
+		addDeletions(stored)
+	})
+	peerCtx, cancel := context.WithTimeout(ctx, readDeletionsTimeout)
+	defer cancel()
 	for _, node := range n.cluster.GetTopology().Nodes {
 		calls.Go(func() {
-			content, err := n.fetchDeletionLog(ctx, node.Address)
+			content, err := n.fetchDeletionLog(peerCtx, node.Address)
 			if err != nil {
 				n.logger.Warn("coordinator did not send its deletion log", "coordinator", node.Name, "error", err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			for _, tombstone := range deletionlog.ParseTombstones(content) {
-				deletionTimes[tombstone.TraceID] = max(deletionTimes[tombstone.TraceID], tombstone.DeletedAtUnixMicro)
-			}
+			addDeletions(deletionlog.ParseTombstones(content))
 		})
 	}
 	calls.Wait()
 	for id, deletedAt := range deletionTimes {
 		tombstones = append(tombstones, catalog.Tombstone{TraceID: id, DeletedAtUnixMicro: deletedAt})
 	}
-	return tombstones
+	return tombstones, bucketErr
 }
 
 // RepeatDeletions deletes the traces that a forced recovery has made readable again. It is idempotent.
 func (n *Node) RepeatDeletions(ctx context.Context) error {
-	if err := n.repeatTombstones(ctx, n.fetchDeletions(ctx)); err != nil {
+	tombstones, bucketErr := n.fetchDeletions(ctx)
+	if err := errors.Join(bucketErr, n.repeatTombstones(ctx, tombstones)); err != nil {
 		return fmt.Errorf("the groups are recovered, but deleted traces may be readable until the command is repeated: %w", err)
 	}
 	return nil

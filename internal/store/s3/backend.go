@@ -25,6 +25,8 @@ import (
 
 const extentFormat = "%08x-%08x"
 
+var putOptions = minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+
 // object identifies an object of one shard.
 type object struct {
 	pack   catalog.PackID
@@ -96,10 +98,9 @@ func (b *Backend) putObject(ctx context.Context, item object, data []byte) error
 	ctx, cancel := context.WithTimeout(ctx, peer.GetTransferTimeout(item.extent.Length()))
 	defer cancel()
 	key := b.formatKey(item)
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
 	deadline, _ := ctx.Deadline()
 	body := io.NewSectionReader(expiringReader{bytes.NewReader(data), deadline}, 0, int64(len(data)))
-	info, err := b.bucket.client.Client.PutObject(ctx, b.bucket.name, key, body, body.Size(), options)
+	info, err := b.bucket.client.Client.PutObject(ctx, b.bucket.name, key, body, body.Size(), putOptions)
 	if err != nil {
 		return fmt.Errorf("put object %s: %w", key, err)
 	}
