@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -43,7 +44,7 @@ func (c *historyCluster) restoreParts(directory string, partCount int) error {
 func (c *historyCluster) storeLargeRevisions(areFinished bool) (revisions []model.Revision) {
 	for index := range restoredPartCount {
 		revision := c.buildRevision(historyTraceID, revisions, fmt.Sprint(index), "", areFinished || index == restoredPartCount-1)
-		revision.Data[0].Blocks = make([]byte, 2200<<10)
+		revision.Data[0].Blocks = bytes.Repeat([]byte{0x7f}, 2200<<10)
 		c.storeSegments(1, revision)
 		revisions = append(revisions, revision)
 	}

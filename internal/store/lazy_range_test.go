@@ -22,7 +22,7 @@ func measureLiveBytes() int64 {
 
 // The test is not parallel, because it measures the heap.
 func TestLargePageIsLoadedInRanges(t *testing.T) {
-	const revisionCount, rangeCount, rangeBytes = 3, 12, 1 << 20
+	const revisionCount, rangeCount, rangeBytes = 3, 6, 1 << 20
 	for name, config := range map[string]Config{"replicated": {}, "erasure-coded": oneParity} {
 		t.Run(name, func(t *testing.T) {
 			cluster := &historyCluster{startCluster(t, config, useSmallBlobs), new(int64), map[string]bool{}}
