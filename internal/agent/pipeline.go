@@ -57,6 +57,7 @@ type pipeline struct {
 	prefetchIDs         []model.TraceID
 	librarySpans        spanCounts
 	otlpSpans           spanCounts
+	exportPriority      exportPriority
 }
 
 type spanCounts struct{ count, bytes uint64 }
@@ -90,19 +91,26 @@ func (p *pipeline) runLocked(action func()) {
 // DrainInput ingests what the producer queues hold, as far as that overwrites nothing. It returns the time before which all
 // input, apart from the export wait, is in the buffer or recorded as lost. The caller must not hold the buffer's lock.
 func (p *pipeline) DrainInput() (completeUntil time.Time) {
+	completeUntil, priorityEndsAt := p.drainQueues()
+	p.waitForExports(priorityEndsAt)
+	return completeUntil
+}
+
+func (p *pipeline) drainQueues() (completeUntil, priorityEndsAt time.Time) {
 	p.ingestMutex.Lock()
 	defer p.ingestMutex.Unlock()
 	now := time.Now()
 	waitAge := max(p.httpBacklog.GetAge(), p.grpcBacklog.GetAge(), p.requestBacklog.GetAge())
 	p.Lock(now)
 	exportDelay, pluginLag := p.checkExportsLocked(now, waitAge), p.watermarks.measureQueueDelay(now)
+	priorityEndsAt = p.exportPriority.recordDrain(now, p.otlpSpans.count > 0)
 	p.Unlock()
 	queueLag := p.queues.Drain(&p.library)
 	p.inputLag.Store(int64(max(queueLag, waitAge, pluginLag)))
 	if queueLag >= buffer.MinStall && p.isFull.Load() {
 		p.runLocked(func() { p.RecordBacklog(min(queueLag, model.LateWindow)) })
 	}
-	return now.Add(-max(exportDelay, queueLag))
+	return now.Add(-max(exportDelay, queueLag)), priorityEndsAt
 }
 
 // checkExportsLocked returns the age of the oldest OTLP input that may not have arrived, apart from the export wait.
