@@ -16,6 +16,9 @@ attempts, because otherwise a short overload would list every trace as refused. 
 gets the retries of up to 16 more requests from each shard.
 
 **Further cases,** found by a model that tested this fix and wrote none of the code. A trace with HTTP 400 held a slot through two backoffs (A36). Its
-three attempts now have none (`TestInvalidTracesGetNoBackoff`). A trace with HTTP 500 keeps them, about 0.2 s, because that error may be temporary.
+three attempts now have none (`TestInvalidTracesGetNoBackoff`).
 
-**Open.** No fix for HTTP 500 was attempted. In one run each, 180 such traces delayed a valid one by 25 s, and 600 by 117 s. test/knownissues has an expected failure.
+A trace with HTTP 500 held a slot for about 0.2 s, so 180 of them delayed a valid one by 25 s. Dropping its backoffs would list every trace as refused in a
+short outage. Its retries now run outside the slots, one trace at a time for each of up to 16 requests, and lose their backoffs once the destination accepts
+other spans (`TestFailingTracesDelayNoOtherTrace`). The cost is one more attempt for each such trace. While every request with spans gets HTTP 500, a shard lists traces
+up to 9 times as fast (18 concurrent retries in place of 2; not measured). A later trace waits only behind 18 requests with no accepted span, which is an outage.

@@ -25,7 +25,7 @@ const (
 	largeSpanBytes = 64 << 10
 	// maxRefusedRequestCount bounds the requests that are spent on finding the refused spans of one trace.
 	maxRefusedRequestCount = 8
-	// maxPostponedTraceCount bounds the traces that one shard retries outside its limit on requests in flight.
+	// maxPostponedTraceCount bounds the traces that one shard retries concurrently outside its limit on requests in flight.
 	maxPostponedTraceCount = 16
 	// rateLimitPeriod is longer than exhaustionAttemptCount attempts take.
 	rateLimitPeriod = time.Minute
@@ -36,12 +36,14 @@ type delivery struct {
 	*shardExport
 	onOverload func() // Called after a failure that more concurrent requests would not help.
 	onFailure  func(error)
-	isResend   bool // Its attempts delay no trace that is not refused.
+	progress   *resendProgress // Nil except in a resend, whose attempts delay no trace that is not refused.
 
 	// postponedSlots is nil unless deliverRequest may leave requests to deliverPostponed. Each of postponedIDs holds one slot.
-	postponedSlots *semaphore.Weighted
-	postponed      []request
-	postponedIDs   []model.TraceID
+	// The requests with otlpclient.ErrFailed share one.
+	postponedSlots      *semaphore.Weighted
+	postponed           []request
+	postponedIDs        []model.TraceID
+	hasPostponedFailure bool
 	// acceptedCountAtPostponement is Exporter.acceptedRequestCount at the first postponement.
 	acceptedCountAtPostponement uint64
 
@@ -52,9 +54,25 @@ type delivery struct {
 }
 
 // deliverRequest returns nil once each span is accepted, postponed or of a trace in refusals, and otherwise the error of ctx.
+func (d *delivery) deliverRequest(ctx context.Context, r request) error {
+	if d.progress != nil {
+		return d.resumeRequest(ctx, r)
+	}
+	return d.attemptRequest(ctx, r)
+}
+
+func (d *delivery) deliverHalves(ctx context.Context, r request) error {
+	halves := r.splitInHalves()
+	if err := d.deliverRequest(ctx, halves[0]); err != nil {
+		return err
+	}
+	return d.deliverRequest(ctx, halves[1])
+}
+
+// attemptRequest sends r until it is accepted, postponed, split or refused.
 // A failure of the destination as a whole is retried without limit. So is any failure while the destination also fails an
 // empty request. Otherwise the request is split, so that one bad trace or span costs no other.
-func (d *delivery) deliverRequest(ctx context.Context, r request) error {
+func (d *delivery) attemptRequest(ctx context.Context, r request) error {
 	wasExhausted := false
 	for attemptIndex, refusalCount := 0, 0; ; attemptIndex++ {
 		if !d.waitWhilePaused(ctx) {
@@ -80,15 +98,12 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 		if wasExhausted = errors.Is(err, otlpclient.ErrExhausted); !isRefusal || wasExhausted {
 			d.onOverload()
 		}
-		if isRefusal && wasExhausted && d.postponeRequest(r) {
+		hasFailed := errors.Is(err, otlpclient.ErrFailed)
+		if isRefusal && (wasExhausted && d.postponeRequest(r) || hasFailed && d.postponeFailedRequest(r)) {
 			break
 		}
 		if isRefusal && d.canSplit(r, err) {
-			halves := r.splitInHalves()
-			if err := d.deliverRequest(ctx, halves[0]); err != nil {
-				return err
-			}
-			return d.deliverRequest(ctx, halves[1])
+			return d.deliverHalves(ctx, r)
 		}
 		if refusalCount++; !isRefusal {
 			refusalCount = 0
@@ -96,7 +111,7 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 			d.recordRefusal(r.parts[0], err)
 			break
 		}
-		if isRefusal && errors.Is(err, otlpclient.ErrRejected) {
+		if isRefusal && (errors.Is(err, otlpclient.ErrRejected) || hasFailed && d.acceptsOtherSpans()) {
 			continue // A backoff cannot make the request valid, and would delay other traces.
 		}
 		if !wait.Sleep(ctx, otlpclient.GetRetryDelay(err, attemptIndex)) {
@@ -119,15 +134,38 @@ func (d *delivery) postponeRequest(r request) bool {
 		}
 		d.postponedIDs = append(d.postponedIDs, id)
 	}
+	d.addPostponed(r)
+	return true
+}
+
+// postponeFailedRequest is postponeRequest after otlpclient.ErrFailed. deliverPostponed retries one trace at a time, and keeps
+// the backoffs until the destination accepts other spans, so an outage does not get every trace refused at once.
+func (d *delivery) postponeFailedRequest(r request) bool {
+	if d.postponedSlots == nil || len(r.parts) > 1 || !d.hasPostponedFailure && !d.postponedSlots.TryAcquire(1) {
+		return false
+	}
+	d.hasPostponedFailure = true
+	d.addPostponed(r)
+	return true
+}
+
+func (d *delivery) addPostponed(r request) {
 	if d.postponed = append(d.postponed, r); len(d.postponed) == 1 {
 		d.acceptedCountAtPostponement = d.acceptedRequestCount.Load()
 	}
-	return true
+}
+
+// acceptsOtherSpans reports whether the destination has accepted a request with spans since the first postponement.
+func (d *delivery) acceptsOtherSpans() bool {
+	return len(d.postponed) > 0 && d.acceptedRequestCount.Load() > d.acceptedCountAtPostponement
 }
 
 // deliverPostponed is deliverRequest for the postponed requests. It releases their slots, also if ctx has ended.
 func (d *delivery) deliverPostponed(ctx context.Context) error {
 	defer d.postponedSlots.Release(int64(len(d.postponedIDs)))
+	if d.hasPostponedFailure {
+		defer d.postponedSlots.Release(1)
+	}
 	d.postponedSlots = nil
 	for _, r := range d.postponed {
 		if err := d.deliverRequest(ctx, r); err != nil {
@@ -147,9 +185,11 @@ func (d *delivery) getAttemptLimit(r request, cause error) int {
 	switch {
 	case d.refusedCounts[r.parts[0].id] > 0:
 		return 1
-	case errors.Is(cause, otlpclient.ErrExhausted) && len(r.data) >= largeSpanBytes && !d.isResend:
+	case errors.Is(cause, otlpclient.ErrExhausted) && len(r.data) >= largeSpanBytes && d.progress == nil:
 		return 1 // The trace is queued, and its resend makes the further attempts.
-	case len(d.postponed) > 0 && d.acceptedRequestCount.Load() > d.acceptedCountAtPostponement && !d.isRateLimited():
+	case d.progress != nil && d.progress.isRepeated && !d.hasAcceptedSpan && !d.isRateLimited():
+		return 1 // The trace stays queued, and backoffs would delay the resends of other traces.
+	case d.acceptsOtherSpans() && !d.isRateLimited():
 		return refusalAttemptCount // The destination accepts other spans, so it is not overloaded.
 	case errors.Is(cause, otlpclient.ErrExhausted):
 		return exhaustionAttemptCount
@@ -165,7 +205,7 @@ func (d *delivery) recordRefusal(part tracePart, cause error) {
 	d.refusedCounts[part.id]++
 	d.refusals = d.refusals.Apply(catalog.RefusalChange{Updated: catalog.Refusals{{
 		TraceID: part.id, Position: part.position, RefusedAtUnixMicro: time.Now().UnixMicro(),
-		Reason: strings.ToValidUTF8(fmt.Sprintf("%.250s", cause), "?"), IsQueued: !errors.Is(cause, otlpclient.ErrRejected),
+		Reason: strings.ToValidUTF8(fmt.Sprintf("%.250s", cause), "?"), IsQueued: !errors.Is(cause, otlpclient.ErrRejected) || isQueued(d.refusals, part.id),
 	}}})
 }
 

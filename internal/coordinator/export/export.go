@@ -90,8 +90,9 @@ type shardExport struct {
 
 	readStall, deliveryStall stallTracker
 
-	refusalMutex sync.Mutex // Serializes changes of the refusals, and guards resendTimes.
+	refusalMutex sync.Mutex // Serializes changes of the refusals, and guards resendTimes and acceptances.
 	resendTimes  map[catalog.Refusal]time.Time
+	acceptances  map[catalog.Refusal][]acceptance // Has a key for each queued refusal that was resent.
 }
 
 // New validates config. It sends nothing.

@@ -78,7 +78,7 @@ func TestRateLimitedSpanKeepsItsAttempts(t *testing.T) {
 	require.False(t, d.postponeRequest(request{parts: make([]tracePart, 1)}), "a further trace")
 }
 
-func TestPartlyResentTraceStaysQueuedOnlyUnderARateLimit(t *testing.T) {
+func TestPartlyResentTraceStaysQueuedAndRepeatsNoSpan(t *testing.T) {
 	for name, otherAttemptNumber := range map[string]int32{"rate_limit": 2, "size_limit": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -91,7 +91,12 @@ func TestPartlyResentTraceStaysQueuedOnlyUnderARateLimit(t *testing.T) {
 			exporter.Store(s.Exporter)
 			require.NoError(t, s.resendTrace(t.Context(), refusal))
 			require.Contains(t, destination.describeSpans(), "sibling")
-			require.Equal(t, name == "rate_limit", source.ListRefusals()[0].IsQueued)
+			require.True(t, source.ListRefusals()[0].IsQueued)
+			s.rateLimitedAt.Store(nil)
+			expected := destination.describeSpans()
+			require.NoError(t, s.resendTrace(t.Context(), refusal))
+			requireEqual(t, destination.describeSpans(), expected)
+			require.Equal(t, catalog.Refusals{refusal}, source.ListRefusals())
 		})
 	}
 }

@@ -19,26 +19,28 @@ const (
 	// The limit on one shard's requests in flight rises by one with each success, and falls to the minimum on overload.
 	minConcurrency = 2
 	maxConcurrency = 16
-	// maxUncommittedCount bounds the requests after an undelivered one, and so what a failover repeats.
+	// maxUncommittedCount bounds the requests after an undelivered one, and so what a failover repeats. A shard
+	// exceeds it to finish the segment that it reads, and release its read slot.
 	maxUncommittedCount = 64
-	// spareCheckpointCount further requests let a shard finish the segment that it reads, and release its read slot.
-	spareCheckpointCount = 16
-	minCommitInterval    = 100 * time.Millisecond
-	readRetryDelay       = 2 * time.Second
+	minCommitInterval   = 100 * time.Millisecond
+	readRetryDelay      = 2 * time.Second
 )
 
 var errNotLeading = errors.New("this replica does not lead the shard")
 
-// checkpoint is a request in flight. All spans before position are in it or in earlier requests.
+// checkpoint is one or more requests in flight. All spans before position are in them or in earlier requests.
 type checkpoint struct {
 	position int64
-	refusals chan catalog.Refusals // Gets one value when the request is delivered.
+	refusals []chan catalog.Refusals // Each gets one value when its request is delivered.
 }
 
 // pipeline exports one shard for one period of leadership.
 type pipeline struct {
 	*shardExport
-	checkpoints    chan checkpoint
+	checkpoints chan checkpoint
+	// nextRefusals holds the requests that found checkpoints full, for the next checkpoint. Only readSegments uses it and hasReadSlot.
+	nextRefusals   []chan catalog.Refusals
+	hasReadSlot    bool
 	requests       sync.WaitGroup
 	inFlightCount  atomic.Int32
 	successCount   atomic.Int64 // Since the last overload.
@@ -52,7 +54,7 @@ type pipeline struct {
 // runPipeline returns when the replica no longer leads, ctx ends or the store fails.
 func (s *shardExport) runPipeline(ctx context.Context) error {
 	p := &pipeline{
-		shardExport: s, checkpoints: make(chan checkpoint, maxUncommittedCount+spareCheckpointCount),
+		shardExport: s, checkpoints: make(chan checkpoint, maxUncommittedCount),
 		requestEnded: wait.NewSignal(), positionAdvanced: wait.NewSignal(), postponedSlots: semaphore.NewWeighted(maxPostponedTraceCount),
 	}
 	defer p.requests.Wait()
@@ -90,7 +92,9 @@ func (p *pipeline) readSegments(ctx context.Context) error {
 		if err := p.readSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
+		p.hasReadSlot = true
 		next, err := p.source.ReadFinished(ctx, position, addTrace)
+		p.hasReadSlot = false
 		p.readSlots.Release(1)
 		if err == nil {
 			p.readStall.Store(nil)
@@ -123,10 +127,13 @@ func (p *pipeline) startRequest(ctx context.Context, r request, position int64) 
 		}
 	}
 	refusals := make(chan catalog.Refusals, 1)
-	select {
-	case p.checkpoints <- checkpoint{position, refusals}:
-	case <-ctx.Done():
-		return ctx.Err()
+	if p.nextRefusals = append(p.nextRefusals, refusals); !p.hasReadSlot || len(p.checkpoints) < cap(p.checkpoints) {
+		select {
+		case p.checkpoints <- checkpoint{position, p.nextRefusals}:
+			p.nextRefusals = nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	release, err := p.budget.ReserveForExport(ctx, int64(cap(r.data)))
 	if err != nil {
@@ -162,15 +169,17 @@ func (p *pipeline) collectCheckpoints(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		select {
-		case refusals := <-next.refusals:
-			if err := p.addRefusals(ctx, refusals); err != nil {
-				return err
+		for _, delivered := range next.refusals {
+			select {
+			case refusals := <-delivered:
+				if err := p.addRefusals(ctx, refusals); err != nil {
+					return err
+				}
+			case <-ctx.Done():
+				return ctx.Err()
 			}
-		case <-ctx.Done():
-			return ctx.Err()
+			p.deliveryStall.Store(nil)
 		}
-		p.deliveryStall.Store(nil)
 		p.deliveredPosition.Store(next.position)
 		p.positionAdvanced.Notify()
 	}

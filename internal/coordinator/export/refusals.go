@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,6 +46,7 @@ func (e *Exporter) ApplyCommand(ctx context.Context, source Source, command Refu
 			change.Removed = append(change.Removed, refusal.TraceID)
 		default:
 			refusal.IsQueued = true
+			delete(s.acceptances, refusal)
 			change.Updated, s.resendTimes[refusal] = append(change.Updated, refusal), time.Now()
 		}
 	}
@@ -54,7 +56,11 @@ func (e *Exporter) ApplyCommand(ctx context.Context, source Source, command Refu
 	return count, err
 }
 
-// addRefusals waits while the list is full.
+func isQueued(refusals catalog.Refusals, id model.TraceID) bool {
+	return slices.ContainsFunc(refusals, func(refusal catalog.Refusal) bool { return refusal.TraceID == id && refusal.IsQueued })
+}
+
+// addRefusals waits while the list is full. A queued trace stays queued, because the destination may accept its other spans.
 func (s *shardExport) addRefusals(ctx context.Context, refusals catalog.Refusals) error {
 	if len(refusals) == 0 {
 		return nil
@@ -67,6 +73,10 @@ func (s *shardExport) addRefusals(ctx context.Context, refusals catalog.Refusals
 	}
 	s.refusalMutex.Lock()
 	defer s.refusalMutex.Unlock()
+	listed := s.source.ListRefusals()
+	for index := range refusals {
+		refusals[index].IsQueued = refusals[index].IsQueued || isQueued(listed, refusals[index].TraceID)
+	}
 	s.refusalLog.Do(func() {
 		s.logger.Warn("export destination refused a trace; `retrace export refused` lists all", "trace_id", refusals[0].TraceID, "reason", refusals[0].Reason)
 	})
@@ -106,11 +116,12 @@ func (s *shardExport) takeDueRefusals(now time.Time) (due catalog.Refusals) {
 		}
 		s.resendTimes[refusal] = resendAt
 	}
+	maps.DeleteFunc(s.acceptances, func(refusal catalog.Refusal, _ []acceptance) bool { return s.resendTimes[refusal].IsZero() })
 	return due
 }
 
-// resendTrace sends all finished revisions of a trace. If the destination accepts only a part, the trace leaves the
-// queue, because each further attempt would repeat that part. It stays under a rate limit.
+// resendTrace sends the finished revisions of a trace, without the spans that earlier calls for refusal have delivered. The
+// trace leaves the queue only if each span is accepted or gets otlpclient.ErrRejected.
 func (s *shardExport) resendTrace(ctx context.Context, refusal catalog.Refusal) error {
 	if ctx.Err() != nil || !slices.Contains(s.source.ListRefusals(), refusal) {
 		return ctx.Err()
@@ -119,22 +130,20 @@ func (s *shardExport) resendTrace(ctx context.Context, refusal catalog.Refusal) 
 	if err != nil {
 		return err
 	}
-	d := delivery{shardExport: s, onOverload: func() {}, onFailure: func(error) {}, isResend: true}
+	d := delivery{shardExport: s, onOverload: func() {}, onFailure: func(error) {}, progress: s.loadProgress(refusal)}
 	encoder := traceEncoder{exporter: s.Exporter, submit: func(r request) error { return d.deliverRequest(ctx, r) }}
 	if revisions := cutAtLastFinished(stored); len(revisions) > 0 {
 		if err := errors.Join(encoder.addTrace(ctx, revisions, nil, refusal.Position), encoder.flushRequest()); err != nil {
 			return err
 		}
 	}
-	if len(d.refusals) > 0 {
-		if d.refusals[0].IsQueued && (!d.hasAcceptedSpan || s.isRateLimited()) {
-			return nil
-		}
-		d.refusals[0].IsQueued = false
-	}
 	s.refusalMutex.Lock()
 	defer s.refusalMutex.Unlock()
 	if !slices.Contains(s.source.ListRefusals(), refusal) { // It was discarded, or a later revision was refused.
+		return nil
+	}
+	if isQueued(d.refusals, refusal.TraceID) {
+		s.saveProgressLocked(refusal, d.progress)
 		return nil
 	}
 	return s.source.ChangeRefusals(ctx, catalog.RefusalChange{Removed: []model.TraceID{refusal.TraceID}, Updated: d.refusals})
