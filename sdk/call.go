@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,7 +24,7 @@ const CalleeHeader = "Retrace-Callee"
 // The header is "2:TOKEN:HASH:CALL", where HASH covers the call ID and the client's socket address, and CALL is the call ID.
 const calleePrefix = "2:"
 
-// maxAttemptCount bounds Call.attempts.
+// maxAttemptCount bounds Call.attempts and Call.repeatedIDs.
 const maxAttemptCount = 64
 
 type trackedCallKey struct{}
@@ -45,6 +46,14 @@ type Call struct {
 	localAddress    string
 	peer            HostKey
 	attempts        []callAttempt
+
+	isReinjected bool // The transport's base has reused id.
+	// repeatedIDs are the calls of the base's further injections before the first connection. Any of them may be unsent.
+	repeatedIDs []CallID
+	// laterCallCount counts its injections after that connection, which always expect a callee.
+	laterCallCount int
+	// unsentTraceID is set if the call was finished with an ID of the base that expects no callee.
+	unsentTraceID TraceID
 }
 
 // callAttempt is a further call that otelhttp has made of a tracked request in the transport's base.
@@ -111,7 +120,46 @@ func (c *Call) isPendingIn(carrier propagation.TextMapCarrier, spanID [8]byte) b
 	injectedID := c.provider.readVisit(extractSpanContext(carrier)).CallID
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.visit != nil && c.spanID == spanID && c.id == injectedID
+	return c.visit != nil && c.spanID == spanID && (c.id == injectedID || slices.Contains(c.repeatedIDs, injectedID))
+}
+
+// recordReinjection returns the ID for an injection of the transport's base that overwrites the call's breadcrumb, or zero if
+// that injection is an independent call. Only the first one reuses the ID, so no two of them share a callee.
+func (c *Call) recordReinjection() CallID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.visit == nil || c.connectionCount > 0 || len(c.repeatedIDs) == maxAttemptCount:
+		c.laterCallCount++
+		return 0
+	case !c.isReinjected:
+		c.isReinjected = true
+		return c.id
+	}
+	id := NewCallID()
+	c.repeatedIDs = append(c.repeatedIDs, id)
+	c.visit.RecordCall(OutboundCall{ID: id, SpanID: c.spanID, Route: RoutePending})
+	return id
+}
+
+// finishRepeatedLocked describes all IDs of the request but one, which it leaves in c.id: respondedID, or else the last.
+// Of all IDs, sentCount expect a callee. Selecting an unsent one leaves that call unmatched, and so hides no absent callee.
+func (c *Call) finishRepeatedLocked(respondedID CallID, sentCount int) {
+	if len(c.repeatedIDs) == 0 {
+		return
+	}
+	ids := append([]CallID{c.id}, c.repeatedIDs...)
+	if c.id = ids[len(ids)-1]; slices.Contains(ids, respondedID) {
+		c.id = respondedID
+	}
+	ids = slices.DeleteFunc(ids, func(id CallID) bool { return id == c.id })
+	for index, id := range ids {
+		call := OutboundCall{ID: id, SpanID: c.spanID}
+		if len(ids)-index >= sentCount {
+			call.Route, c.unsentTraceID = RouteExternal, c.visit.traceID
+		}
+		c.visit.ReplaceCall(call)
+	}
 }
 
 // hasConnection reports whether the transport has reported a connection, on which a callee may have received the call's ID.
@@ -139,6 +187,11 @@ func (c *Call) RecordConnection(local, remote net.Addr) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.connectionCount++
+	if c.unsentTraceID != (TraceID{}) { // An attempt has outlived the request, and its ID is unknown.
+		visit := c.provider.startVisit(c.unsentTraceID, model.Visit{Flags: model.VisitContinuation})
+		visit.RecordCall(OutboundCall{ID: NewCallID()})
+		visit.End()
+	}
 	if c.visit == nil || local == nil || remote == nil {
 		return
 	}
@@ -162,13 +215,20 @@ func (c *Call) Finish(calleeHeaders []string) {
 		c.spanID = [8]byte{} // A later injection into the same carrier is another request.
 		return
 	}
-	callee, direct := c.peer, false
+	var header string
 	if len(calleeHeaders) > 0 {
-		named, addressHash, id := c.provider.parseCalleeHeader(calleeHeaders[0])
-		isSameAddress := addressHash != 0 && addressHash == hashClientAddress(c.id, c.localAddress)
-		if named != 0 && (isSameAddress || id == c.id) { // A cache returns the header of an earlier call.
-			callee, direct = named, isSameAddress && len(calleeHeaders) == 1
-		}
+		header = calleeHeaders[0]
+	}
+	named, addressHash, id := c.provider.parseCalleeHeader(header)
+	sentCount := c.connectionCount - c.laterCallCount
+	if c.connectionCount == 0 { // The transport reports none.
+		sentCount = len(c.repeatedIDs) + 1
+	}
+	c.finishRepeatedLocked(id, sentCount)
+	callee, direct := c.peer, false
+	isSameAddress := addressHash != 0 && addressHash == hashClientAddress(c.id, c.localAddress)
+	if named != 0 && (isSameAddress || id == c.id) { // A cache returns the header of an earlier call.
+		callee, direct = named, isSameAddress && len(calleeHeaders) == 1
 	}
 	if direct && c.connectionCount == 1 {
 		c.finishLocked(callee, RouteDirect)
@@ -188,6 +248,7 @@ func (c *Call) FinishFailed() {
 				c.visit.ReplaceCall(attempt.call)
 			}
 		}
+		c.finishRepeatedLocked(0, 0)
 		c.finishLocked(0, RouteExternal)
 	}
 	c.mutex.Unlock()
@@ -221,6 +282,9 @@ func (p *Provider) ReceiveCall(request propagation.TextMapCarrier, clientAddress
 
 // parseCalleeHeader returns zero for a part that is absent or invalid.
 func (p *Provider) parseCalleeHeader(header string) (callee HostKey, addressHash uint64, id CallID) {
+	if header == "" { // strconv would allocate errors.
+		return 0, 0, 0
+	}
 	token, digits, _ := strings.Cut(strings.TrimPrefix(header, calleePrefix), ":")
 	hashDigits, idDigits, _ := strings.Cut(digits, ":")
 	addressHash, _ = strconv.ParseUint(hashDigits, 16, 64)

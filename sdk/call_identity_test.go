@@ -41,10 +41,8 @@ func TestTrackedCallKeepsItsIDUntilItIsFinished(t *testing.T) {
 	ctx, call := h.TrackCall(h.recordSpan(t.Context()), "ledger:80")
 	carrier := h.injectContext(ctx)
 	expected := maps.Clone(carrier)
-	for range 2 {
-		h.Propagator().Inject(ctx, carrier)
-		require.Equal(t, expected, carrier)
-	}
+	h.Propagator().Inject(ctx, carrier)
+	require.Equal(t, expected, carrier)
 	require.NotEqual(t, expected, h.injectContext(ctx), "another carrier is another request")
 	call.Finish(nil)
 	h.Propagator().Inject(ctx, carrier)

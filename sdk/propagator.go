@@ -151,9 +151,13 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 		visit.ReplaceCall(call)
 	case tracked != nil && tracked.claim():
 		call = tracked.startInVisit(visit, call.SpanID)
-	case tracked != nil && tracked.isPendingIn(carrier, call.SpanID) && !tracked.hasConnection():
-		call.ID, call.Route = tracked.id, RoutePending
 	default:
+		if tracked != nil && tracked.isPendingIn(carrier, call.SpanID) {
+			if call.ID = tracked.recordReinjection(); call.ID != 0 {
+				call.Route = RoutePending
+				break
+			}
+		}
 		call.ID = NewCallID()
 		visit.RecordCall(call)
 		if tracked != nil && isLocal && local.isOpenHTTPRequest() && extractSpanContext(carrier).IsValid() {
@@ -199,7 +203,8 @@ func (p *propagator) resolveOverwrittenCall(local *span, tracked *Call, carrier 
 	switch {
 	case inbound.CallID == 0:
 	case tracked != nil && tracked.isPendingIn(carrier, parent.id):
-		if !tracked.isOverwritten.Swap(true) { // A further injection is another request with the same headers.
+		// A further injection, or one after a connection, is another request with the same headers.
+		if !tracked.hasConnection() && !tracked.isOverwritten.Swap(true) {
 			return inbound.CallID
 		}
 	default:
