@@ -174,7 +174,7 @@ func (s *gapSearch) recordChild(child *spanLink, parentIndex int) {
 }
 
 // isOtherCall reports whether child, in the process of the call parent, is a call to another destination. Otherwise it may be
-// a lower layer of the same call, such as the HTTP request of an RPC.
+// a lower layer of the same call, such as the HTTP request of an RPC. A lower layer knows at least the address that its parent knows.
 func (s *gapSearch) isOtherCall(child, parent *spanLink) bool {
 	if child.flags&parent.flags&linkCall == 0 {
 		return false
@@ -182,7 +182,7 @@ func (s *gapSearch) isOtherCall(child, parent *spanLink) bool {
 	structure := &s.trace.structure
 	getHost := func(call *spanLink) string { return settings.ParseDestination(string(structure.getText(call))).Address }
 	parentHost, childHost, parentPort, childPort := getHost(parent), getHost(child), structure.getPort(parent), structure.getPort(child)
-	return child.flags&linkExempt != 0 || parentHost != "" && childHost != "" && !maySelectSameHost(parentHost, childHost) ||
+	return child.flags&linkExempt != 0 || parentHost != "" && (childHost == "" || !maySelectSameHost(parentHost, childHost)) ||
 		parentPort != 0 && childPort != 0 && childPort != parentPort
 }
 
