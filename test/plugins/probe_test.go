@@ -3,6 +3,7 @@ package plugins
 import (
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,14 +58,15 @@ func TestStockExportAfterProbesWithNoIdentity(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runForEachLoader(t, func(t *testing.T, l loader) {
-				require.Equal(t, test.expectedCount, countStockSpansAfterProbes(t, l, test.probeCount, test.handleProbe))
+				require.Equal(t, test.expectedCount, countStockSpansAfterProbes(t, l, test.probeCount, test.handleProbe, false))
 			})
 		})
 	}
 }
 
 // countStockSpansAfterProbes returns how many spans the stock exporter sends to an agent whose first probeCount connections go to handleProbe.
-func countStockSpansAfterProbes(t *testing.T, l loader, probeCount int64, handleProbe func(net.Conn)) int64 {
+// With isPaused, the agent's HTTP port leaves the plug-in's check for a pause unanswered.
+func countStockSpansAfterProbes(t *testing.T, l loader, probeCount int64, handleProbe func(net.Conn), isPaused bool) int64 {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	listener := &probeListener{Listener: socket, handleProbe: handleProbe}
@@ -75,7 +77,14 @@ func countStockSpansAfterProbes(t *testing.T, l loader, probeCount int64, handle
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	agent := newMockAgent(t, newPropagationMuxWithPort(t, port))
+	mux, hasCheckedPause := newPropagationMuxWithPort(t, port), new(atomic.Bool)
+	if isPaused {
+		mux.HandleFunc("HEAD /{$}", func(_ http.ResponseWriter, request *http.Request) {
+			hasCheckedPause.Store(true)
+			<-request.Context().Done()
+		})
+	}
+	agent := newMockAgent(t, mux)
 	agent.Start()
 
 	// The long delay leaves one batch, which the exit exports.
@@ -84,17 +93,27 @@ func countStockSpansAfterProbes(t *testing.T, l loader, probeCount int64, handle
 	driver.runCommand(t, command{Op: "serve", Count: 1})
 	require.Len(t, agent.takeRecords(t, 3).spans, 3)
 	driver.waitForExit(t)
-	testutil.WaitUntil(t, "the plug-in connects after the probes", func() bool { return listener.probeCount.Load() < 0 })
+	testutil.WaitUntil(t, "the plug-in connects after the probes", func() bool { return listener.probeCount.Load() < 0 || hasCheckedPause.Load() })
 	return counter.spanCount.Load()
 }
 
-func TestAgentThatIsPausedForFourProbesGetsNoStockCopy(t *testing.T) {
-	probeCount := int64(4)
-	if testutil.StartKnownIssue(t) {
-		probeCount = 1
+// The first three probes are closed at once, so that the fourth starts well within the 8 s for which a batch waits.
+func TestStockExportAfterTheLastProbeTimesOut(t *testing.T) {
+	t.Parallel()
+	for name, expectedCount := range map[string]int64{"agent_is_paused": 0, "collector_ignores_the_probe": 3} {
+		t.Run(name, func(t *testing.T) {
+			runForEachLoader(t, func(t *testing.T, l loader) {
+				probeCount := 0
+				handleProbe := func(probe net.Conn) {
+					_, _ = probe.Read(make([]byte, 1024))
+					if probeCount++; probeCount == 4 {
+						_, _ = io.Copy(io.Discard, probe)
+					}
+				}
+				require.Equal(t, expectedCount, countStockSpansAfterProbes(t, l, 4, handleProbe, name == "agent_is_paused"))
+			})
+		})
 	}
-	waitForTimeout := func(probe net.Conn) { _, _ = io.Copy(io.Discard, probe) }
-	require.Zero(t, countStockSpansAfterProbes(t, pythonLoader, probeCount, waitForTimeout), testutil.KnownIssue)
 }
 
 func TestSecondCopyOfTheNodePluginRecordsNothing(t *testing.T) {

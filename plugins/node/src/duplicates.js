@@ -13,7 +13,7 @@ const CONNECT_TIMEOUT_MS = 8000; // About as long as a stock exporter retries.
 const CONNECT_INTERVAL_MS = 150;
 const PROBE_TIMEOUT_MS = 2000;
 const PROBE_INTERVAL_MS = 5000;
-// A paused or killed agent leaves a probe unanswered, but so does a TLS server, each time.
+// A killed agent leaves a probe unanswered, but so does a TLS server, each time.
 const MAX_UNANSWERED_PROBES = 4;
 // HTTP/2: the preface, SETTINGS, and HEADERS that end the stream.
 const IDENTIFY_REQUEST =
@@ -40,6 +40,28 @@ async function identifyAgent(socket) {
     }
   }
   throw new Error('the peer closed the connection');
+}
+
+class ProbeTimeoutError extends Error {}
+
+/** @param {{host: string, port: number}} address */
+async function openProbeSocket(address) {
+  const socket = connectUntraced(address);
+  socket.on('error', () => {}).setTimeout(PROBE_TIMEOUT_MS, () => socket.destroy(new ProbeTimeoutError(`no response in ${PROBE_TIMEOUT_MS} ms`)));
+  await once(socket, 'connect');
+  return socket;
+}
+
+/**
+ * Reports whether the HTTP port of `agent` accepts a connection and leaves a request unanswered.
+ * @param {AgentClient} agent
+ */
+async function isPaused(agent) {
+  const socket = await openProbeSocket({ host: String(urlToHttpOptions(agent.url).hostname), port: Number(agent.url.port || 80) }).catch(() => {});
+  if (!socket) return false;
+  socket.write('HEAD / HTTP/1.0\r\n\r\n');
+  await new Promise((resolve) => socket.once('data', resolve).once('close', resolve));
+  return socket.destroy().errored instanceof ProbeTimeoutError;
 }
 
 class Endpoint {
@@ -81,9 +103,7 @@ class Endpoint {
   }
 
   async #probePeer() {
-    const socket = connectUntraced(this.#address);
-    socket.on('error', () => {}).setTimeout(PROBE_TIMEOUT_MS, () => socket.destroy(new Error(`no response in ${PROBE_TIMEOUT_MS} ms`)));
-    await once(socket, 'connect');
+    const socket = await openProbeSocket(this.#address);
     let isAgent = Boolean(this.#isAgent);
     let isAnswered = false;
     try {
@@ -91,8 +111,8 @@ class Endpoint {
       isAnswered = true;
       if (isAgent && this.#agent.grpcPort === undefined) await this.#agent.fetchSettings(true);
     } finally {
-      socket.destroy();
-      if (isAnswered || this.#isAgent !== undefined || ++this.#unansweredCount >= MAX_UNANSWERED_PROBES) {
+      const hasTimedOut = socket.destroy().errored instanceof ProbeTimeoutError;
+      if (isAnswered || this.#isAgent !== undefined || (!(hasTimedOut && (await isPaused(this.#agent))) && ++this.#unansweredCount >= MAX_UNANSWERED_PROBES)) {
         [this.#isAgent, this.#nextProbeTime] = [isAgent, performance.now() + PROBE_INTERVAL_MS];
       }
     }

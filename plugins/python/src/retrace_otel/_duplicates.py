@@ -11,7 +11,7 @@ from retrace_otel._agent import FLUSH_TIMEOUT_S, REQUEST_ERRORS, Agent, AgentCon
 from retrace_otel._exporter import EXPORT_INTERVAL_S, SETTINGS_INTERVAL_S
 
 _CONNECT_TIMEOUT_S = 8.0  # About as long as a stock exporter retries.
-# A paused or killed agent leaves a probe unanswered, but so does a TLS server, each time.
+# A killed agent leaves a probe unanswered, but so does a TLS server, each time.
 _MAX_UNANSWERED_PROBES = 4
 _LOOPBACK_HOSTS = {"localhost", "127.0.0.1", "::1"}
 _IDENTIFY_REQUEST = (  # HTTP/2: the preface, SETTINGS, and HEADERS that end the stream.
@@ -71,7 +71,9 @@ class _Endpoint:
         try:
             with connection:
                 self._is_agent = not self._is_grpc or _identify_agent(connection)
-        except OSError:
+        except OSError as error:
+            if self._is_agent is None and isinstance(error, TimeoutError) and _is_paused(self._agent):
+                return False
             self._unanswered_count += 1
             if self._is_agent is None and self._unanswered_count < _MAX_UNANSWERED_PROBES:
                 return False
@@ -81,6 +83,17 @@ class _Endpoint:
                 settings_connection.fetch_settings()
         self._next_probe_time = time.monotonic() + SETTINGS_INTERVAL_S
         return True
+
+
+def _is_paused(agent: Agent) -> bool:
+    """Report whether the HTTP port of `agent` accepts a connection and leaves a request unanswered."""
+    with suppress(OSError), socket.create_connection((agent.host, agent.port), FLUSH_TIMEOUT_S) as connection:
+        connection.sendall(b"HEAD / HTTP/1.0\r\n\r\n")
+        try:
+            connection.recv(1)
+        except TimeoutError:
+            return True
+    return False
 
 
 def _identify_agent(connection: socket.socket) -> bool:

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
@@ -16,7 +17,7 @@ import java.util.Collection;
 /** Discards the spans of a stock OTLP exporter while it would send the agent uncounted copies. */
 final class DuplicateFilter implements SpanExporter {
   private static final int CONNECT_TIMEOUT_MILLIS = 8000; // About as long as the exporter retries.
-  // A paused or killed agent leaves a probe unanswered, but so does a TLS server, each time.
+  // A killed agent leaves a probe unanswered, but so does a TLS server, each time.
   private static final int MAX_UNANSWERED_PROBES = 4;
   // HTTP/2: the preface, SETTINGS, and HEADERS that end the stream.
   private static final String IDENTIFY_REQUEST =
@@ -84,12 +85,14 @@ final class DuplicateFilter implements SpanExporter {
 
   /** Reports whether the endpoint is reachable and known. With no answer, isAgent is kept. */
   private boolean probePeer() {
-    try (Socket socket = openSocket();
+    try (Socket socket = openSocket(endpoint);
         AgentConnection connection = new AgentConnection(agent)) {
       try {
         isAgent = !isGrpc || identifyAgent(socket);
       } catch (IOException e) {
-        if (isAgent == null && ++unansweredCount < MAX_UNANSWERED_PROBES) {
+        if (isAgent == null
+            && (e instanceof SocketTimeoutException && isAgentPaused()
+                || ++unansweredCount < MAX_UNANSWERED_PROBES)) {
           return false;
         }
         isAgent = Boolean.TRUE.equals(isAgent);
@@ -104,8 +107,23 @@ final class DuplicateFilter implements SpanExporter {
     }
   }
 
+  /** Reports whether the agent's HTTP port accepts a connection and leaves a request unanswered. */
+  private boolean isAgentPaused() {
+    try (Socket socket = openSocket(agent.url)) {
+      socket.getOutputStream().write("HEAD / HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+      try {
+        socket.getInputStream().read();
+        return false;
+      } catch (SocketTimeoutException e) {
+        return true;
+      }
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** Tries each address of the host, as the stock exporter does. */
-  private Socket openSocket() throws IOException {
+  private static Socket openSocket(URI endpoint) throws IOException {
     IOException failure = null;
     for (InetAddress address : InetAddress.getAllByName(endpoint.getHost())) {
       Socket socket = new Socket(Proxy.NO_PROXY);
