@@ -7,4 +7,4 @@ A model that tested the real programs and wrote none of the code found it.
 - **Fix:** A matched call uses up its child. A local call to another host or port, or to an external destination resolves no call with an address. Only `dns.lookup` is exempt.
 - **Test:** `TestOneCalleeResolvesOnlyOneCallOfASpan`, `TestGapsOfUncountedSpans`.
 - **Cost:** Not measured.
-- **Remains:** A nested call with no address, or with the same one, still passes for a lower layer of its parent. Crediting every unlinked child was tried, and gave partial `complete` traces with seeds 363, 789 and 992.
+- **Remains:** A nested call with the same address, or below a parent with none, still passes for a lower layer of its parent. Crediting every unlinked child was tried, and gave partial `complete` traces with seeds 363, 789 and 992.

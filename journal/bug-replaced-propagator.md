@@ -12,4 +12,9 @@
   propagator between them that copied the headers gave two calls and `call_unresolved`. A context variable now marks the outer injection, and the test
   has that case.
 
-**Open.** No fix of that was attempted. The case uses the Go library. test/knownissues has an expected failure.
+- **Failed attempt (other propagators):** A stock propagator only reads the span's context, as a logger does. A Go prototype inspected the stack in
+  `SpanContext` and recorded a call for `TraceContext.Inject`. It saw that injection, but `SpanContext` took 378 ns in place of 23 ns (one run, on a loaded machine), and it
+  knows only the functions that it names. Also, such an injection need not be a call: `opentelemetry.instrumentation.utils` in Python has its own
+  `TraceContextTextMapPropagator` for SQL comments. No declaration covers an injection of a server or internal span (A31), so each such trace would stay `incomplete`.
+
+**Open.** The case uses the Go library. test/knownissues has an expected failure.

@@ -21,6 +21,8 @@
   Below `retracehttp`, a retry over `otelhttp`, or a second layer of it, made a further call that stayed unmatched after a refused connection (A38). If
   the request got no connection at all, up to 64 such calls now expect no callee either (`TestAttemptsExpectNoCalleeOnlyWithNoConnection`).
 
-**Open.** The reused carrier has no fix, as argued above, and none was built. test/knownissues has an expected failure.
+**Open.** The reused carrier has no fix, as argued above. Without the empty visit, the Go library left a call unmatched for two layers of `otelhttp`, and
+for a request that is injected before a wrapped client sends it (`TestStockOtelHTTPInTwoLayersLeavesNoUnmatchedCall`, `TestInjectedRequestThatIsSentTwiceMakesTwoCalls`).
+test/knownissues has an expected failure.
 A35 is open too: below stock `otelhttp`, the library cannot see whether an overwritten breadcrumb was sent. Its expected failure is
 `TestInjectionBelowStockOtelHTTPKeepsTheCall`.

@@ -21,3 +21,16 @@ func TestUnknownGRPCMethodEndsItsVisitWithUnwrappedInstrumentation(t *testing.T)
 	callUnknownGRPCMethod(t, options)
 	require.Len(t, h.agent.Drain().FilterEvents(model.EventVisitEnd), 1, testutil.KnownIssue)
 }
+
+func TestRequestThatABaseTransportSendsTwiceExpectsTwoCallees(t *testing.T) {
+	isControl, r := testutil.StartKnownIssue(t), startTrackedRequest(t)
+	for range 2 {
+		if isControl {
+			r.injectAttempt(r.ctx)
+		}
+		r.call.RecordConnection(nil, nil)
+	}
+	r.call.Finish(nil)
+	r.span.End()
+	require.Len(t, r.agent.WaitForVisits().GetCalls(), 2, testutil.KnownIssue)
+}
