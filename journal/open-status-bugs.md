@@ -9,7 +9,7 @@ Nothing was built for these. Each has its own `bug-*.md`.
 | A46 | A span arrives after an overwritten one on its host. It is new, or a retry of that span. Counts do not help, because the overwritten spans may all be copies. | The IDs of the overwritten spans, or a Bloom filter of them in each summary |
 | W24 | A trace with no root is 11 minutes older than its oldest record, or it is new. An old loss matters only to the first. | Nothing. Listing every old loss names the whole fleet after one rolling restart. The trace is `incomplete` either way. |
 | W26 | A silent host is cut off and serves, or it is destroyed. | Nothing before its return. `--host-expiry` selects which of the two is wrong. |
-| W31 | A client span has a child with the same address or none. The child is its transport, or a second call. | An attribute that instrumentations do not set. Treating it as a second call makes every RPC over instrumented HTTP `incomplete`. |
+| W31 | A client span has a child with the same address, or has no address itself. The child is its transport, or a second call. | An attribute that instrumentations do not set. Treating it as a second call makes every RPC over instrumented HTTP `incomplete`. |
 | A48 | A client span with no address has only a database call below it. It is a wrapper, or a call whose callee is absent. | A declaration by scope or attribute |
 
 ## Evidence
