@@ -8,6 +8,14 @@ A model that tested the real programs and wrote none of the code found it.
 - **Test:** `TestLateSpansOutlastTheRingDuringAnOutageAfterARestart`.
 - **Cost:** Such a false match can reach the spill file while no leader answers. Speed was not measured.
 - **Rejected:** A replay of the late window after each start, which would pin and report every stored trace of the host again.
-- **Remains:** Above that trigger rate, late traces that the cache has lost still share the provisional cap, and their loss is listed.
 
-**Open.** No fix of that was attempted. With an 8 MB buffer and 100,000 triggers, 496 of 600 late spans were lost, and all were listed. test/knownissues has an expected failure.
+## Above that rate
+
+- **Symptom:** With an 8 MB buffer, 100,000 triggers and a takeover, 496 of 600 late spans were lost, and listed.
+- **Fix:** An agent that hands over or exits saves its key cache in the buffer directory, and the next process reads it.
+- **Test:** `TestLateSpansOutlastTheRingDuringAnOutageAfterAStormAndARestart`.
+- **Cost:** The pause of a takeover includes a write and a read of up to 2 MiB in tmpfs. Not measured.
+- **Rejected:** A mapped cache, which would also survive a crash. It would take 3% of the budget from the ring, and the upgrade would evict those spans. Spilling every match, because about 1% of untriggered traces would reach the disk, which P5 forbids.
+- **Remains:** After a crash, or for a key that later ones have displaced from the cache, late traces share the provisional cap. Their loss is listed.
+
+**Open.** test/knownissues has an expected failure.

@@ -82,6 +82,7 @@ type Buffer struct {
 func (b *Buffer) Close() error {
 	if b.file.Data != nil {
 		b.WaitForDisk(model.UnlimitedAge)
+		b.saveKeyCache()
 		b.SetTime(time.Now())
 		mapped.Commit(&b.header.isClosed, 1)
 	}

@@ -66,10 +66,10 @@ type coverageVersion struct {
 func (b *Buffer) SetCluster(clusterID string, shardCount int) {
 	if hash := xxhash.Sum64String(clusterID) + uint64(shardCount); hash != b.trailer.clusterHash {
 		clear(b.trailer.shards[:])
+		b.feed.keyCache.Reset()
 		b.trailer.clusterHash = hash
 	}
 	b.feed.shards = make([]shardState, shardCount)
-	b.feed.keyCache.Reset()
 	b.pins.SetShardCount(shardCount)
 	b.pins.SetBreadcrumbKey(breadcrumb.NewKey(clusterID))
 }
@@ -274,7 +274,7 @@ func (b *Buffer) pinMatches(header *model.FeedHeader, send func(*model.Report)) 
 // MayBeTriggered implements pin.InputInfo.
 func (b *Buffer) MayBeTriggered(id model.TraceID) bool { return b.triggers.MayContain(id.FeedKey()) }
 
-// HasRecentKey implements pin.InputInfo. The key cache is empty after a restart, and shorter than the late window.
+// HasRecentKey implements pin.InputInfo. The key cache is empty after a crash, and shorter than the late window.
 func (b *Buffer) HasRecentKey(id model.TraceID) bool {
 	return b.feed.keyCache.ContainsKey(id.FeedKey()) || b.triggers.HasReliableMatch(id.FeedKey())
 }

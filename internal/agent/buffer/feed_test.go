@@ -205,6 +205,7 @@ func TestArrivalIsKeptUntilItIsAnswered(t *testing.T) {
 	f.addUnreliableKey(id)
 	f.feedTraces(id)
 	f.restartBuffer()
+	f.feed.keyCache.Reset() // As after a crash.
 	f.addVisit(makeTraceID(2), 1, 1, 100)
 	expected := f.addVisit(id, 1, 2, 100)
 	require.Equal(t, []model.TraceID{id}, f.feedTraces().Matches)

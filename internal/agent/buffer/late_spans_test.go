@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ func TestLateSpansOutlastTheRingDuringAnOutageAfterARestart(t *testing.T) {
 		f.feedTraces(makeTraceID(number))
 	}
 	f.restartBuffer()
+	f.feed.keyCache.Reset() // As after a crash.
 	for number := range uint64(600) {
 		expected[makeTraceID(number)] = f.addVisit(makeTraceID(number), 1, 1, 2000)
 	}
@@ -63,4 +65,21 @@ func TestBackoffOfExportersIsReportedApartFromTheBacklog(t *testing.T) {
 	ack := f.feedTraces()
 	require.GreaterOrEqual(t, ack.RetryDelay, 3*time.Second)
 	require.Equal(t, ack.RetryDelay, ack.Backlog)
+}
+
+func TestLateSpansOutlastTheRingDuringAnOutageAfterAStormAndARestart(t *testing.T) {
+	f, expected := newFixture(t), map[model.TraceID][][]byte{}
+	for number := range uint64(600) {
+		f.addUnreliableKey(makeTraceID(number))
+		f.feedTraces(makeTraceID(number))
+	}
+	f.restartBuffer()
+	require.NoFileExists(t, filepath.Join(f.options.Directory, "keys"))
+	for number := range uint64(600) {
+		expected[makeTraceID(number)] = f.addVisit(makeTraceID(number), 1, 1, 2000)
+	}
+	f.evictEverything()
+	for id, spans := range expected {
+		requireSpans(t, spans, f.pinTrace(id).Data)
+	}
 }

@@ -104,6 +104,7 @@ func Open(options Options) (*Buffer, error) {
 		return nil, errors.Join(fmt.Errorf("open buffer in %s: %w", options.Directory, err), b.closeFiles())
 	}
 	mapped.Commit(&b.lastUse.incarnation, b.header.incarnation)
+	b.loadKeyCache()
 	b.recoverUnrequested()
 	return b, nil
 }

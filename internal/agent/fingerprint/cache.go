@@ -47,6 +47,11 @@ func NewKeyCache(maxBytes int) *KeyCache {
 	return &KeyCache{lines: make([]cacheLine, lineCount)}
 }
 
+// GetMemory returns the cache's lines. A new cache of the same size may continue from a copy.
+func (c *KeyCache) GetMemory() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(&c.lines[0])), len(c.lines)*int(unsafe.Sizeof(cacheLine{})))
+}
+
 // Reset discards the keys and the filter.
 func (c *KeyCache) Reset() {
 	clear(c.lines)
