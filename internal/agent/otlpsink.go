@@ -102,9 +102,6 @@ func (sink otlpSink) MarkDropped(id model.TraceID) error {
 }
 
 func (sink otlpSink) MarkRefused(ids []model.TraceID) error {
-	if err := sink.agent.waitForFreePages(); err != nil {
-		return err
-	}
 	return sink.addRecords(takeover.Records{RefusedIDs: ids})
 }
 

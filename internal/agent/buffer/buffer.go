@@ -71,6 +71,7 @@ type Buffer struct {
 	clock             pin.Clock
 	stall             stallState
 	unrequested       unrequestedFile
+	deferredRefusals  map[model.TraceID]struct{}
 	openedAt          time.Time
 	openedAtClock     summary.Time
 	nextMaintenanceAt summary.Time
@@ -143,6 +144,7 @@ func (b *Buffer) EvictAhead() bool {
 	isReady := b.pins.PrepareForEviction()
 	if isReady {
 		b.ring.EvictAhead()
+		b.recordDeferredRefusals()
 	}
 	return isReady
 }
@@ -164,13 +166,6 @@ func (b *Buffer) AddEvent(event *model.Event) {
 // MarkDropped records that the agent rejected a span of the trace.
 func (b *Buffer) MarkDropped(id model.TraceID) {
 	b.handleRecord(id, b.ring.AddRejection(b.clock.Now, id))
-}
-
-// MarkRefused records that the trace may lack a span, if it is watched. The caller's RecordLoss covers the other traces.
-func (b *Buffer) MarkRefused(id model.TraceID) {
-	if b.MayBeTriggered(id) || b.ring.GetWatch(id) != ring.WatchNone {
-		b.handleRecord(id, b.ring.AddRefusal(b.clock.Now, id))
-	}
 }
 
 func (b *Buffer) handleRecord(id model.TraceID, added ring.LateRecord) {
@@ -201,6 +196,7 @@ func (b *Buffer) Release(release *model.Release) { b.pins.Release(release) }
 // FlushReports passes the updates and reminders that are due to send, and performs periodic work. A report is valid
 // until send returns. send must not use the Buffer.
 func (b *Buffer) FlushReports(send func(*model.Report)) {
+	b.recordDeferredRefusals()
 	b.pins.FlushReports(send)
 	b.updateUnrequested()
 	if b.clock.Now >= b.nextMaintenanceAt {
@@ -217,7 +213,9 @@ func (b *Buffer) FlushReports(send func(*model.Report)) {
 func (b *Buffer) SetIndexedAttributes(keys []string) { b.pins.SetIndexedAttributes(keys) }
 
 // GetUnansweredCount returns the number of traces, besides the pins that GetStatus counts, that a leader may still need.
-func (b *Buffer) GetUnansweredCount() int { return b.pins.GetUnansweredCount() }
+func (b *Buffer) GetUnansweredCount() int {
+	return b.pins.GetUnansweredCount() + len(b.deferredRefusals)
+}
 
 // GetStatus returns the content of a heartbeat.
 func (b *Buffer) GetStatus() model.HostStatus {

@@ -27,7 +27,8 @@ type batcher struct {
 	spanBytes      int
 	exportResponse
 	lastDroppedID model.TraceID
-	sinkErr       error // After it, the rest of the request is not passed on.
+	sinkErr       error // After it, only the trace IDs in the rest of the request are passed on.
+	refusalErr    error // After it, not even those.
 }
 
 func (b *batcher) VisitSource(source *otlp.Source) {
@@ -62,9 +63,19 @@ func (b *batcher) RejectSpan(id model.TraceID, cause error) {
 }
 
 func (b *batcher) markDropped(id model.TraceID) {
-	if id != (model.TraceID{}) && id != b.lastDroppedID && b.sinkErr == nil {
-		b.lastDroppedID = id
-		b.sinkErr = b.sink.MarkDropped(id)
+	if id != (model.TraceID{}) && id != b.lastDroppedID {
+		if b.lastDroppedID = id; b.sinkErr == nil {
+			b.sinkErr = b.sink.MarkDropped(id)
+		}
+		if b.sinkErr != nil {
+			b.markRefused([]model.TraceID{id})
+		}
+	}
+}
+
+func (b *batcher) markRefused(ids []model.TraceID) {
+	if b.refusalErr == nil {
+		b.refusalErr = b.sink.MarkRefused(ids)
 	}
 }
 
@@ -72,6 +83,13 @@ func (b *batcher) flush() {
 	if len(b.spans) > 0 {
 		if b.sinkErr == nil {
 			b.sinkErr = b.sink.AddSpans(&b.source, b.spans)
+		}
+		if b.sinkErr != nil {
+			ids := make([]model.TraceID, len(b.spans))
+			for index := range b.spans {
+				ids[index] = b.spans[index].Fields.TraceID
+			}
+			b.markRefused(ids)
 		}
 		clear(b.spans) // Drops the references to the request.
 		b.spans, b.spanBytes = b.spans[:0], 0
@@ -81,7 +99,7 @@ func (b *batcher) flush() {
 // finishRequest returns the response and the sink's error, and resets the batcher.
 func (b *batcher) finishRequest() (exportResponse, error) {
 	response, err := b.exportResponse, b.sinkErr
-	b.exportResponse, b.lastDroppedID, b.sinkErr = exportResponse{}, model.TraceID{}, nil
+	b.exportResponse, b.lastDroppedID, b.sinkErr, b.refusalErr = exportResponse{}, model.TraceID{}, nil, nil
 	return response, err
 }
 
