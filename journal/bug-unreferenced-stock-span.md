@@ -22,6 +22,6 @@ This is reasoning from the protocol.
 - **Fix:** The agent lists in its data directory each watched trace with a record that no leader has requested for 1 s. A new incarnation gives each a record of an
   unconfirmed loss, which reopens the trace. No other trace changes, and a host that is answered in time writes nothing.
 - **Test:** `TestLateSpanThatIsLostInARebootDuringAnOutageIsListed`, and unrequested_test.go in `agent/buffer`.
-- **Cost:** One fsynced file of up to 128 KiB each second while the list changes, which a takeover waits for. A whole trace is `incomplete` if the buffer is lost within 1 s of the span's delivery. Not measured.
+- **Cost:** One fsynced file of up to 128 KiB each second while the list changes, which a takeover waits for. A whole trace is `incomplete` if a crash loses the buffer within 1 s of the span's delivery. Not measured.
 - **A failed attempt:** Reopening all watched traces of a host that has lost its buffer. [W15](bug-refused-late-span.md) has the measurement. It also misses a host that never returns.
 - **Remains:** The data directory is lost too, the buffer is lost within 3 s of the span, the list is full, or the host has only an [inexact match](bug-late-spans-after-takeover.md) of the trace's key.

@@ -82,7 +82,8 @@ type Buffer struct {
 // Close unmaps the buffer and leaves its content for the next Open.
 func (b *Buffer) Close() error {
 	if b.file.Data != nil {
-		b.WaitForDisk(model.UnlimitedAge)
+		b.arena.WaitForDisk(model.UnlimitedAge)
+		b.flushUnrequested()
 		b.saveKeyCache()
 		b.SetTime(time.Now())
 		mapped.Commit(&b.header.isClosed, 1)

@@ -17,7 +17,8 @@ func (b *Buffer) WaitForDisk(timeout time.Duration) bool {
 // FinishDiskWrites precedes Close in a takeover. Input waits meanwhile, which the next process then accounts for.
 func (b *Buffer) FinishDiskWrites() {
 	start := time.Now()
-	b.WaitForDisk(model.UnlimitedAge)
+	b.arena.WaitForDisk(model.UnlimitedAge)
+	b.flushUnrequested()
 	b.header.exportDelay += time.Since(start)
 }
 

@@ -79,6 +79,14 @@ func (b *Buffer) updateUnrequested() {
 	}
 }
 
+// flushUnrequested updates the file before an exit.
+func (b *Buffer) flushUnrequested() {
+	b.waitForUnrequested(model.UnlimitedAge)
+	b.unrequested.nextUpdateAt = 0
+	b.updateUnrequested()
+	b.waitForUnrequested(model.UnlimitedAge)
+}
+
 // waitForUnrequested reports whether no write of the file is running, and waits up to timeout for that.
 func (b *Buffer) waitForUnrequested(timeout time.Duration) bool {
 	file := &b.unrequested

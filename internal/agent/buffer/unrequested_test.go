@@ -95,3 +95,13 @@ func TestTruncatedListOfLateSpansDoesNotPreventAStart(t *testing.T) {
 	require.NoError(t, os.WriteFile(f.getUnrequestedPath(), []byte("short"), 0o600))
 	require.Empty(t, f.loseBuffer())
 }
+
+func TestExitRightAfterADeliveryLeavesNoLateSpanListed(t *testing.T) {
+	f := newFixture(t)
+	ids := f.addLateSpans()
+	f.runWithoutLeader(3)
+	for _, id := range ids {
+		f.releaseReport(f.pinTrace(id), true)
+	}
+	require.Empty(t, f.loseBuffer())
+}
