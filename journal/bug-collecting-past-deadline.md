@@ -21,4 +21,4 @@ A model that tested the fix and wrote none of the code found the first case. The
 No answer is right in every respect for a trace whose triggers follow each other within the export wait for over 33 s. At 40 s its last trigger
 cannot be verified yet: `collecting` breaks the deadline, and `complete` may lack a span that ended before that trigger. It reads `incomplete` with `confirmed: false`, the lesser fault.
 
-**Open.** No fix for continuous triggers was built. test/knownissues has an expected failure.
+**Open.** Each of the three statuses breaks a promise for continuous triggers, so no fix exists. test/knownissues has an expected failure.

@@ -10,4 +10,7 @@ A model that tested the first fix on the real programs, and wrote none of the co
 - **Cost:** One more cached list of exceptions. Not measured.
 - **Remains:** The host of an edge service with under 10 minutes of history is still listed. It cannot prove that it has not forgotten an attempt.
 
-**Open.** No fix of that was attempted. test/knownissues has an expected failure.
+- **Failed attempt:** Exempting the hosts of edge services too. The whole trace became `complete` on the real programs, but so did a simulated one whose first attempt had been
+  on such a host 28 s earlier. Once that host's history has wrapped, its state is the same with and without the attempt, so no rule can tell the two apart.
+
+**Open.** It is the lesser fault. test/knownissues has an expected failure.

@@ -8,7 +8,7 @@ It was a known limit, which a model that wrote none of the code reproduced on th
 
 ## Second attempt
 
-- **Fixed:** the return now corrects the late window after every kind of loss, and across an election (bug-expired-host-returns-with-loss.md).
+- **Fixed:** the return now corrects the late window after every kind of loss, however long the host was away, and across an election (bug-expired-host-returns-with-loss.md).
 - **Not fixable:** While the host is cut off, the coordinators receive exactly the same messages as after its destruction, and no stored record need refer
   to it: a broker does not name its subscribers. Any rule therefore gives both cases one status. `incomplete` for both is `--host-expiry` set to infinity, under
   which one destroyed host marks every trace until an operator decommissions it. An operator can already choose that.
