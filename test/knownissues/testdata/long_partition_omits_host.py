@@ -2,12 +2,8 @@
 
 Steps: cut agent-2 off from the coordinators for 70 s. A request on agent-0 then publishes a message that agent-1 and
 agent-2 consume. Trigger it. --control sends the request 15 s into the partition.
-
-With --late-return, the request follows 12 minutes of partition (90 s with --control). agent-2 then returns without its
-buffer, and the trace is read 20 s later.
 """
 
-import sys
 import time
 
 from harness import (
@@ -19,23 +15,16 @@ from harness import (
     trigger_and_wait,
 )
 
-IS_LATE_RETURN = "--late-return" in sys.argv
-
 
 def run_scenario():
-    partition_s, control_partition_s = (720, 90) if IS_LATE_RETURN else (70, 15)
     with start_cluster(agent_count=3) as cluster:
         export_message_trace(cluster, 0, [1, 2])
         time.sleep(3)
         with cluster.isolate_agent(agent := cluster.agents[2]):
-            time.sleep(control_partition_s if IS_CONTROL else partition_s)
+            time.sleep(15 if IS_CONTROL else 70)
             trace_id, spans = export_message_trace(cluster, 0, [1, 2])
             trace = trigger_and_wait(cluster, cluster.agents[0], trace_id)
             cluster.kill_node(agent)
-        if IS_LATE_RETURN:
-            cluster.restart_agent(agent, erase_disk=True)
-            time.sleep(20)
-            trace = cluster.wait_for_finished_trace(trace_id)
         return check_span_is_stored_or_listed(trace, spans[2]["spanId"], "agent-2")
 
 

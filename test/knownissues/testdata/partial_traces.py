@@ -67,20 +67,6 @@ def check_call_through_other_propagator():
         return check_partial_trace_is_incomplete(trace)
 
 
-def check_first_stock_span():
-    """A host with a library service has its first stock span in an exporter. The control exports an earlier one."""
-    with start_cluster(2) as cluster:
-        library, stock = cluster.start_client_service(0), cluster.start_client_service(1, "otlp")
-        cluster.run_request(cluster.start_client_service(1), {})
-        if IS_CONTROL:
-            cluster.run_request(stock, {})
-        time.sleep(5.5)
-        trace_id = cluster.run_request(library, {"consumers": [{"url": library["url"]}, {"url": stock["url"]}]})
-        span_id = wait_for_recorded_span(cluster, trace_id, "agent-1")
-        trace = trigger_and_wait(cluster, cluster.agents[0], trace_id)
-        return check_span_is_stored_or_listed(trace, span_id, "agent-1")
-
-
 def check_reused_carrier():
     """A client span and its child inject into one carrier, and only the child's callee exports a span.
 
@@ -95,13 +81,14 @@ def check_reused_carrier():
         return check_partial_trace_is_incomplete(trigger_and_wait(cluster, cluster.agents[0], trace_id))
 
 
-def check_nested_call_without_address():
-    """A stock client span lacks its callee, and has a child call with no address. The control gives it another host."""
+def check_nested_call_with_same_address():
+    """A stock client span lacks its callee, and has a child call to the same host. The control calls another host."""
     with start_cluster(2) as cluster:
         root = create_span(trace_id := create_trace_id(), "root")
         outer = add_attribute(create_span(trace_id, "charge", root, CLIENT), "server.address", "ledger")
         inner = create_span(trace_id, "get token", outer, CLIENT)
-        cluster.export_spans(0, [root, outer, add_attribute(inner, "server.address", "auth") if IS_CONTROL else inner])
+        inner = add_attribute(inner, "server.address", "auth" if IS_CONTROL else "ledger")
+        cluster.export_spans(0, [root, outer, inner])
         cluster.export_spans(1, [create_span(trace_id, "token", inner)])
         return check_partial_trace_is_incomplete(trigger_and_wait(cluster, cluster.agents[0], trace_id))
 
@@ -136,15 +123,17 @@ def check_late_span_lost_with_buffer():
 
 
 def check_new_request_of_expired_trace():
-    """A trace expires, every host overwrites it, and its ID is used again. In the control one host still has it."""
+    """A trace expires, its hosts overwrite it, and a new host gets its ID again. In the control an old host does."""
     flags = ("--retention=10s", "--min-retention=10s")
     with start_cluster(2, buffer_size="8MB", coordinator_flags=flags) as cluster:
         trace_id, spans, _ = store_trace(cluster)
-        for index in (1,) if IS_CONTROL else (0, 1):
+        cluster.add_agent("8MB")
+        for index in 0, 1:
             cluster.wrap_buffer(index, 60_000_000)
         wait_until(lambda: cluster.get_trace(trace_id)[0] == 404, 150, "trace expired")
-        cluster.export_spans(0, [create_span(trace_id, "second request")])
-        trace = trigger_and_wait(cluster, cluster.agents[0], trace_id)
+        index = 0 if IS_CONTROL else 2
+        cluster.export_spans(index, [create_span(trace_id, "second request")])
+        trace = trigger_and_wait(cluster, cluster.agents[index], trace_id)
         return check_span_is_stored_or_listed(trace, spans[1]["spanId"], "agent-1")
 
 

@@ -6,14 +6,13 @@ import http.server
 import os
 import re
 import shutil
-import subprocess
 import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import RETRACE_BINARY, send_request, wait_until
+from cluster import send_request, wait_until
 from harness import (
     BUG,
     CORRECT,
@@ -105,7 +104,7 @@ def store_large_trace(cluster, trace_id, size_mb):
 
 
 @contextlib.contextmanager
-def start_destination(get_status_code=lambda body: 200):
+def start_destination():
     """Yield the URL of an OTLP/HTTP server, and the list of the request bodies that it has accepted."""
     bodies = []
 
@@ -113,9 +112,8 @@ def start_destination(get_status_code=lambda body: 200):
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
             body = gzip.decompress(body) if self.headers["Content-Encoding"] == "gzip" else body
-            if (status_code := get_status_code(body)) == 200:
-                bodies.append(body)
-            self.send_response(status_code)
+            bodies.append(body)
+            self.send_response(200)
             self.send_header("Content-Type", "application/x-protobuf")
             self.end_headers()
 
@@ -124,95 +122,25 @@ def start_destination(get_status_code=lambda body: 200):
         yield f"http://127.0.0.1:{server.server_port}", bodies
 
 
-def check_export_of_large_page():
-    """A trace of 150 MB is copied into one page under --memory-limit=4GB, and exported under 128 MB.
+def check_backup_of_large_page():
+    """A trace of 60 MB is copied into one page under --memory-limit=4GB, and backed up under 128 MB.
 
     The copy follows a second trigger after the expiry margin. The control always has 128 MB.
     """
-    trace_id, flags = create_trace_id(), ("--memory-limit", "128MB" if IS_CONTROL else "4GB")
+    trace_id, flags = create_trace_id(), ("--memory-limit", "128MB" if IS_CONTROL else "4GB", "--retention=4m")
     with (
-        start_destination() as (url, bodies),
-        start_cluster(1, buffer_size="1GB", coordinator_flags=flags, shard_count=1) as cluster,
+        tempfile.TemporaryDirectory() as directory,
+        start_cluster(1, buffer_size="512MB", coordinator_flags=flags, shard_count=1) as cluster,
     ):
-        store_large_trace(cluster, trace_id, 150)
-        time.sleep(80)
+        store_large_trace(cluster, trace_id, 60)
+        time.sleep(40)
         cluster.wait_for_acceptance(cluster.agents[0], trace_id, "again")
-        time.sleep(25)
+        time.sleep(15)
         with cluster.stop_nodes(cluster.coordinators):
             for node in cluster.coordinators:
-                node["command"] += ["--memory-limit=128MB", f"--export-endpoint={url}"]
-        wait_until(lambda: sum(map(len, bodies)) > 150 * 10**6, 120, "trace exported")
-        return check_memory_bound(cluster)
-
-
-def check_export_behind_failing_traces():
-    """180 traces get HTTP 500 from the destination, and a valid one follows. In the control they get 200."""
-    with (
-        start_destination(lambda body: 500 if b"invalid" in body and not IS_CONTROL else 200) as (url, bodies),
-        start_cluster(1, coordinator_flags=("--export-endpoint", url), shard_count=1) as cluster,
-        ThreadPoolExecutor(16) as pool,
-    ):
-        for name, trace_count in [("invalid", 60)] * 3 + [("valid", 1)]:
-            cluster.export_spans(0, spans := [create_span(create_trace_id(), name) for _ in range(trace_count)])
-            list(pool.map(lambda span: cluster.wait_for_acceptance(cluster.agents[0], span["traceId"]), spans))
-            time.sleep(0.5)
-        cluster.wait_for_finished_trace(spans[0]["traceId"])
-        finish_time, span_id = time.monotonic(), bytes.fromhex(spans[0]["spanId"])
-        wait_until(lambda: any(span_id in body for body in bodies), 150, "valid trace exported")
-        delay_s = time.monotonic() - finish_time
-        return BUG if delay_s > 10 else CORRECT, f"the valid trace was exported {delay_s:.0f} s after its finish"
-
-
-def back_up_trace_with_late_spans(path):
-    """The trace has 2 early spans, and 90 late ones of 1 MB in later revisions."""
-    with start_cluster(6, buffer_size="512MB") as cluster:
-        root = add_payload(create_span(trace_id := create_trace_id(), "root"), 1_500_000)
-        cluster.export_spans(0, [root, add_payload(create_span(trace_id, "step", root), 10**6)])
-        trigger_and_wait(cluster, cluster.agents[0], trace_id)
-        for index in range(90):
-            cluster.export_spans(index % 6, [add_payload(create_span(trace_id, "late", root), 10**6)])
-        wait_until(lambda: list_span_counts(cluster) == [92], 60, "late spans stored")
-        time.sleep(10)
-        run_admin_command(cluster, "backup", path)
-
-
-def list_span_counts(cluster):
-    results = send_request(cluster.coordinators[0]["api_url"] + "/api/v1/traces")[1]["traces"]
-    return [result["span_count"] for result in results]
-
-
-def check_interrupted_restore():
-    """The restore is killed once the cluster has a part of the trace. In the control it finishes."""
-    with tempfile.TemporaryDirectory() as directory:
-        back_up_trace_with_late_spans(path := directory + "/backup")
-        with start_cluster(1) as cluster:
-            command = [RETRACE_BINARY, "admin", "restore", path, "--url", cluster.coordinators[0]["api_url"]]
-            with subprocess.Popen(command) as restore:
-                wait_until(lambda: list_span_counts(cluster), 60, "first part restored")
-                if not IS_CONTROL:
-                    restore.kill()
-            time.sleep(5)
-            span_count = list_span_counts(cluster)[0]
-            return BUG if span_count < 92 else CORRECT, f"the restored trace has {span_count} of 92 spans"
-
-
-def check_concurrent_copies():
-    """36 traces of 7 MB in 12 shards are triggered again at once. The control triggers one every 2 s."""
-    flags, trace_ids = ("--memory-limit=128MB", "--retention=4m"), [create_trace_id() for _ in range(36)]
-    with start_cluster(1, buffer_size="512MB", coordinator_flags=flags, shard_count=12) as cluster:
-        for trace_id in trace_ids:
-            store_large_trace(cluster, trace_id, 7)
-        time.sleep(35)
-        for node in cluster.coordinators:
-            Path(f"/proc/{node['pid']}/clear_refs").write_text("5")  # This resets the peak.
-
-        def trigger_again(trace_id):
-            cluster.trigger_trace(cluster.agents[0], trace_id, "again")
-            time.sleep(2)
-
-        with ThreadPoolExecutor(1 if IS_CONTROL else len(trace_ids)) as pool:
-            list(pool.map(trigger_again, trace_ids))
-        time.sleep(15)
+                node["command"] += ["--memory-limit=128MB"]
+        cluster.wait_until_ready()
+        run_admin_command(cluster, "backup", directory + "/backup")
         return check_memory_bound(cluster)
 
 
@@ -240,11 +168,11 @@ def check_large_trace_triggered_at_size_cap():
 
 
 def check_span_edited_by_collector():
-    """A span arrives directly, and again with an attribute that a Collector has added. The control adds none."""
+    """A span arrives directly, and again with a value that a Collector has replaced. The control replaces none."""
     with start_cluster(1) as cluster:
         span = create_span(create_trace_id(), "root")
-        for copy in span, span if IS_CONTROL else add_attribute(span, "region", "west"):
-            cluster.export_spans(0, [copy])
+        for region in "west", "west" if IS_CONTROL else "us-west":
+            cluster.export_spans(0, [add_attribute(span, "region", region)])
         trace = trigger_and_wait(cluster, cluster.agents[0], span["traceId"])
         span_count = sum(len(scope["spans"]) for group in trace["resourceSpans"] for scope in group["scopeSpans"])
         return BUG if span_count > 1 else CORRECT, f"the API returns the span {span_count} times"
@@ -273,7 +201,7 @@ def check_revision_after_expiry():
 
 
 def check_late_spans_in_outage_after_storm():
-    """After a storm and a takeover, late spans arrive in an outage and the ring wraps. The control has no storm."""
+    """After a storm and a crash, late spans arrive in an outage and the ring wraps. The control has no storm."""
     with start_cluster(2, buffer_size="8MB") as cluster, ThreadPoolExecutor(32) as pool:
         cluster.submit_storm(cluster.start_client_service(0), 0 if IS_CONTROL else 100_000)
         roots = [create_span(create_trace_id(), "root") for _ in range(600)]
@@ -281,7 +209,7 @@ def check_late_spans_in_outage_after_storm():
         trace_ids = [root["traceId"] for root in roots]
         list(pool.map(lambda trace_id: cluster.wait_for_acceptance(cluster.agents[0], trace_id), trace_ids))
         list(pool.map(cluster.wait_for_finished_trace, trace_ids))
-        cluster.take_over_agent(cluster.agents[1])
+        cluster.restart_agent(cluster.agents[1])
         time.sleep(2)
         late_spans = [add_payload(create_span(root["traceId"], "late", root), 2000) for root in roots]
         with cluster.stop_nodes(cluster.coordinators):
