@@ -46,6 +46,14 @@ function formatBreadcrumbWithoutHost(spanId, callId) {
   return `1:${spanId}:${callId}:0000000000000000`;
 }
 
+/**
+ * Reports whether a VisitProcessor has seen the start of `span`, and so sends it to the agent.
+ * @param {TrackedSpan} span
+ */
+function isCounted(span) {
+  return span[STATE] !== undefined;
+}
+
 /** @param {RemoteContext} context */
 function getBreadcrumb(context) {
   const value = context[BREADCRUMB] ?? context.traceState?.get(TRACE_STATE_KEY);
@@ -244,3 +252,4 @@ exports.CLIENT = CLIENT;
 exports.TRACE_STATE_KEY = TRACE_STATE_KEY;
 exports.VisitProcessor = VisitProcessor;
 exports.formatBreadcrumbWithoutHost = formatBreadcrumbWithoutHost;
+exports.isCounted = isCounted;

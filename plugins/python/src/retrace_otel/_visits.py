@@ -69,6 +69,11 @@ def format_breadcrumb_without_host(span_id: str, call_id: str) -> str:
     return f"1:{span_id}:{call_id}:0000000000000000"
 
 
+def is_counted(span: ReadableSpan) -> bool:
+    """Report whether a VisitProcessor has seen the start of `span`, and so sends it to the agent."""
+    return _STATE_KEY in getattr(span.context, "__dict__", ())
+
+
 def _get_breadcrumb(context: SpanContext) -> str:
     value = context.__dict__.get(BREADCRUMB_KEY) or context.trace_state.get(TRACE_STATE_KEY)
     return f" {value}" if value else ""
