@@ -5,6 +5,7 @@ const { once } = require('node:events');
 const { setTimeout: sleep } = require('node:timers/promises');
 const { urlToHttpOptions } = require('node:url');
 const { connectUntraced } = require('./connection');
+const { isCounted } = require('./visits');
 
 /** @import { AgentClient } from './agent' */
 
@@ -135,11 +136,19 @@ function wrapExporter(exporter, endpoint, isGrpc, agent) {
   if (!isSameHost || (!isGrpc && port !== Number(agent.url.port || 80))) return;
   const peer = new Endpoint(agent, { host: String(urlToHttpOptions(url).hostname), port }, isGrpc);
   const exportSpans = exporter.export.bind(exporter);
-  exporter.export = (spans, callback) =>
+  exporter.export = (spans, callback) => {
+    const uncounted = spans.filter((span) => !isCounted(span)); // The plug-in does not send these.
+    /** @param {Parameters<typeof callback>[0]} result Of the counted spans. */
+    const exportUncounted = (result) =>
+      uncounted.length === 0 ? callback(result) : exportSpans(uncounted, (other) => callback(result.code === EXPORT_SUCCESS ? other : result));
     void peer
       .isVerifiedAgent()
-      .then((isDuplicate) => (isDuplicate ? callback({ code: EXPORT_SUCCESS }) : exportSpans(spans, callback)))
+      .then(
+        (isAgent) => (isAgent ? exportUncounted({ code: EXPORT_SUCCESS }) : exportSpans(spans, callback)),
+        (error) => exportUncounted({ code: EXPORT_FAILURE, error }),
+      )
       .catch((error) => callback({ code: EXPORT_FAILURE, error }));
+  };
 }
 
 exports.wrapExporter = wrapExporter;

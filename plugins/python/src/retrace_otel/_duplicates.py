@@ -2,13 +2,16 @@
 
 import socket
 import time
+from collections.abc import Sequence
 from contextlib import closing, suppress
 from typing import Any
 
+from opentelemetry.sdk.trace import ReadableSpan
 from opentelemetry.sdk.trace.export import SpanExportResult
 
 from retrace_otel._agent import FLUSH_TIMEOUT_S, REQUEST_ERRORS, Agent, AgentConnection, parse_address
 from retrace_otel._exporter import EXPORT_INTERVAL_S, SETTINGS_INTERVAL_S
+from retrace_otel._visits import is_counted
 
 _CONNECT_TIMEOUT_S = 8.0  # About as long as a stock exporter retries.
 # A killed agent leaves a probe unanswered, but so does a TLS server, each time.
@@ -33,7 +36,16 @@ def filter_duplicates(processor: object, agent: Agent) -> None:
     is_grpc = any(".proto.grpc." in base.__module__ for base in type(exporter).__mro__)
     if (host == agent.host or {host, agent.host} <= _LOOPBACK_HOSTS) and (is_grpc or port == agent.port):
         export, peer = exporter.export, _Endpoint(agent, (host, port), is_grpc)
-        exporter.export = lambda *args, **kwargs: peer.intercept_export() or export(*args, **kwargs)
+
+        def export_uncounted(spans: Sequence[ReadableSpan], *args: Any, **kwargs: Any) -> Any:
+            """The exporter may also serve another tracer provider, whose spans the plug-in does not send."""
+            uncounted = [span for span in spans if not is_counted(span)]
+            if len(uncounted) == len(spans) or (result := peer.intercept_export()) is None:
+                return export(spans, *args, **kwargs)
+            uncounted_result = export(uncounted, *args, **kwargs) if uncounted else result
+            return uncounted_result if result is SpanExportResult.SUCCESS else result
+
+        exporter.export = export_uncounted
 
 
 class _Endpoint:
@@ -46,7 +58,7 @@ class _Endpoint:
         self._next_probe_time = 0.0
 
     def intercept_export(self) -> SpanExportResult | None:
-        """Return the result of a batch, or None if the stock exporter must send it.
+        """Return the result of a batch's counted spans, or None if the stock exporter must send them.
 
         A batch waits for the first connection here, because the stock exporter's retry could reach a starting agent.
         """

@@ -12,7 +12,12 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Discards the spans of a stock OTLP exporter while it would send the agent uncounted copies. */
 final class DuplicateFilter implements SpanExporter {
@@ -27,6 +32,8 @@ final class DuplicateFilter implements SpanExporter {
           + "\17\20\20application/grpc";
   private static final int DATA_FRAME = 0;
   private static final int RST_STREAM_FRAME = 3;
+  // An exporter has no getter for its endpoint, which a customizer may have changed.
+  private static final Pattern ENDPOINT_FIELD = Pattern.compile("[{ ]endpoint=([^, }]+)");
 
   private final SpanExporter delegate;
   private final URI endpoint;
@@ -43,25 +50,48 @@ final class DuplicateFilter implements SpanExporter {
     this.agent = agent;
   }
 
-  /** Returns {@code stock} itself unless the URL {@code endpoint} may be {@code agent}. */
-  static SpanExporter wrapExporter(
-      SpanExporter stock, String endpoint, boolean isGrpc, Agent agent) {
-    URI url = Agent.parseUrl(endpoint);
+  /** Returns {@code stock} itself unless it is an OTLP exporter that may point at {@code agent}. */
+  static SpanExporter wrapExporter(SpanExporter stock, Agent agent) {
+    String name = stock.getClass().getSimpleName();
+    boolean isGrpc = name.equals("OtlpGrpcSpanExporter");
+    if (!isGrpc && !name.equals("OtlpHttpSpanExporter")) {
+      return stock;
+    }
+    Matcher endpoint = ENDPOINT_FIELD.matcher(stock.toString());
+    URI url = endpoint.find() ? Agent.parseUrl(endpoint.group(1)) : null;
     boolean isSameHost = url != null && Agent.isSameHost(url.getHost(), agent.url.getHost());
     return isSameHost && (isGrpc || Agent.getPort(url) == Agent.getPort(agent.url))
         ? new DuplicateFilter(stock, url, isGrpc, agent)
         : stock;
   }
 
+  /** Always exports a span that the plug-in does not send, as after its sampler was replaced. */
+  @Override
+  public CompletableResultCode export(Collection<SpanData> spans) {
+    List<SpanData> uncounted = new ArrayList<>();
+    for (SpanData span : spans) {
+      if (SpanState.find(span.getSpanContext()) == null) {
+        uncounted.add(span);
+      }
+    }
+    CompletableResultCode result = uncounted.size() == spans.size() ? null : interceptExport();
+    if (result == null) {
+      return delegate.export(spans);
+    }
+    return uncounted.isEmpty()
+        ? result
+        : CompletableResultCode.ofAll(Arrays.asList(result, delegate.export(uncounted)));
+  }
+
   /**
-   * A batch waits for the first connection here, because the stock exporter's retry could reach a
+   * Returns the result of a batch's counted spans, or null if the stock exporter must send them. A
+   * batch waits for the first connection here, because the stock exporter's retry could reach a
    * starting agent.
    */
-  @Override
-  public synchronized CompletableResultCode export(Collection<SpanData> spans) {
+  private synchronized CompletableResultCode interceptExport() {
     Integer grpcPort = agent.grpcPort;
     if (agent.isForeign || isGrpc && grpcPort != null && grpcPort != Agent.getPort(endpoint)) {
-      return delegate.export(spans);
+      return null;
     }
     if (!isGrpc && grpcPort != null) {
       return CompletableResultCode.ofSuccess();
@@ -78,9 +108,7 @@ final class DuplicateFilter implements SpanExporter {
         return CompletableResultCode.ofFailure();
       }
     }
-    return isAgent && agent.grpcPort != null
-        ? CompletableResultCode.ofSuccess()
-        : delegate.export(spans);
+    return isAgent && agent.grpcPort != null ? CompletableResultCode.ofSuccess() : null;
   }
 
   /** Reports whether the endpoint is reachable and known. With no answer, isAgent is kept. */

@@ -6,7 +6,6 @@ import io.opentelemetry.sdk.autoconfigure.spi.AutoConfigurationCustomizerProvide
 import io.opentelemetry.sdk.autoconfigure.spi.ConfigProperties;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProviderBuilder;
-import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.util.Collections;
 import java.util.Map;
 import java.util.logging.Logger;
@@ -44,7 +43,7 @@ public final class RetraceCustomizer implements AutoConfigurationCustomizerProvi
         .addSamplerCustomizer(
             (sampler, config) -> exporter == null ? sampler : new RecordingSampler(sampler))
         .addSpanExporterCustomizer(
-            (stock, config) -> exporter == null ? stock : addDuplicateFilter(stock, config))
+            (stock, config) -> exporter == null ? stock : DuplicateFilter.wrapExporter(stock, agent))
         .addTracerProviderCustomizer(
             (builder, config) -> exporter == null ? builder : addProcessor(builder));
   }
@@ -84,18 +83,6 @@ public final class RetraceCustomizer implements AutoConfigurationCustomizerProvi
     }
     exporter = new Exporter(agent, Integer.parseInt(size));
     propagator = new BreadcrumbPropagator(agent, exporter);
-  }
-
-  private SpanExporter addDuplicateFilter(SpanExporter stock, ConfigProperties config) {
-    String name = stock.getClass().getSimpleName();
-    boolean isGrpc = name.equals("OtlpGrpcSpanExporter");
-    if (!isGrpc && !name.equals("OtlpHttpSpanExporter")) {
-      return stock;
-    }
-    String endpoint = isGrpc ? "http://localhost:4317" : "http://localhost:4318";
-    endpoint = getString(config, "otel.exporter.otlp.endpoint", endpoint);
-    endpoint = getString(config, "otel.exporter.otlp.traces.endpoint", endpoint);
-    return DuplicateFilter.wrapExporter(stock, endpoint, isGrpc, agent);
   }
 
   private SdkTracerProviderBuilder addProcessor(SdkTracerProviderBuilder builder) {

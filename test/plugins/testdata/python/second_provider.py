@@ -1,0 +1,17 @@
+"""Ends one span in the global tracer provider, and one in a second provider that shares its processor."""
+
+from opentelemetry import trace
+from opentelemetry.exporter.otlp.proto.http.trace_exporter import OTLPSpanExporter
+from opentelemetry.sdk.trace import TracerProvider
+from opentelemetry.sdk.trace.export import BatchSpanProcessor
+
+import retrace_otel
+
+processor = BatchSpanProcessor(OTLPSpanExporter())
+provider, second_provider = TracerProvider(), TracerProvider()
+provider.add_span_processor(processor)
+second_provider.add_span_processor(processor)
+trace.set_tracer_provider(provider)
+retrace_otel.install()
+with trace.get_tracer("job").start_as_current_span("counted"):
+    second_provider.get_tracer("database").start_span("uncounted").end()
