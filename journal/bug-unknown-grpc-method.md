@@ -8,4 +8,5 @@
 - **Cost:** One allocation for each RPC; not measured.
 - **Remains:** Unwrapped `otelgrpc` still does not end the span.
 
-**Open.** No fix of that was attempted: the fault is in `otelgrpc`. test/knownissues has an expected failure.
+**Open.** No fix of that was attempted: the fault is in `otelgrpc`. The library sees only that the stream's context ends, as it also does
+when a client cancels a running handler, so ending the span then would cut real spans short. test/knownissues has an expected failure.

@@ -43,7 +43,8 @@ public final class RetraceCustomizer implements AutoConfigurationCustomizerProvi
         .addSamplerCustomizer(
             (sampler, config) -> exporter == null ? sampler : new RecordingSampler(sampler))
         .addSpanExporterCustomizer(
-            (stock, config) -> exporter == null ? stock : DuplicateFilter.wrapExporter(stock, agent))
+            (stock, config) ->
+                exporter == null ? stock : DuplicateFilter.wrapExporter(stock, agent))
         .addTracerProviderCustomizer(
             (builder, config) -> exporter == null ? builder : addProcessor(builder));
   }

@@ -6,8 +6,9 @@ import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdkBuilder;
 import io.opentelemetry.sdk.trace.samplers.Sampler;
 
-/** Ends one span. An argument is the exporter's endpoint. With none, it replaces the sampler. */
+/** Sets up the SDK with a customizer, and ends one span. */
 public final class OwnSetup {
+  /** An argument is the endpoint of the exporter. With none, the sampler is replaced. */
   public static void main(String[] arguments) {
     AutoConfiguredOpenTelemetrySdkBuilder builder = AutoConfiguredOpenTelemetrySdk.builder();
     if (arguments.length == 0) {
