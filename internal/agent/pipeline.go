@@ -108,7 +108,7 @@ func (p *pipeline) drainQueues() (completeUntil, priorityEndsAt time.Time) {
 	queueLag := p.queues.Drain(&p.library)
 	p.inputLag.Store(int64(max(queueLag, waitAge, pluginLag)))
 	if queueLag >= buffer.MinStall && p.isFull.Load() {
-		p.runLocked(func() { p.RecordBacklog(min(queueLag, model.LateWindow)) })
+		p.runLocked(func() { p.RecordQueueLag(queueLag) })
 	}
 	return now.Add(-max(exportDelay, queueLag)), priorityEndsAt
 }

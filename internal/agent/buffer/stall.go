@@ -101,3 +101,12 @@ func (b *Buffer) getRetryDelay() time.Duration {
 func (b *Buffer) RecordBacklog(age time.Duration) {
 	b.header.stalls.RecordBacklog(b.clock.Now.Add(-min(age, model.UnlimitedAge)), b.clock.Now)
 }
+
+// RecordQueueLag is RecordBacklog for the producer queues. Their lag is model.UnlimitedAge until this process has finished a pass
+// over them. The log has any earlier backlog, and any pause between the processes, of at least MinStall.
+func (b *Buffer) RecordQueueLag(lag time.Duration) {
+	if lag >= model.UnlimitedAge {
+		lag = b.openedAtClock.GetAge(b.clock.Now) + 2*MinStall
+	}
+	b.RecordBacklog(min(lag, model.LateWindow))
+}

@@ -69,12 +69,6 @@ func (t *Tracker) GetPromisedWindow(exportWait time.Duration) time.Duration {
 	return min(t.GetLateWindow(), exportWait+model.MinWatchDuration)
 }
 
-// MayHaveMissed reports whether a host may have received and overwritten a record while it did not watch the reserved key.
-func (t *Tracker) MayHaveMissed(overwritten model.OverwrittenTrace) bool {
-	_, isRenewed := t.renewal.keys[overwritten.Key]
-	return isRenewed && overwritten.Age <= maxUnwatchedTime
-}
-
 // needsRenewal reports whether the keys up to discardedUntil include some of the reservationWindow. A host that discards keys after
 // model.WatchDuration may report that up to MaxLag late.
 func needsRenewal(now, discardedUntil time.Duration) bool {

@@ -237,6 +237,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 		t.ReturnCount++
 	}
 	t.repeatMissedRenewal(now, host, ack)
+	host.recordSilence(now)
 	host.isSynced, host.isInherited, host.gateway.candidates = true, false, append(host.gateway.candidates, host)
 	t.advanceHost(host, ack.Time, ack.To, ack.Backlog)
 }

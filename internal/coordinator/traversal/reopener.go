@@ -17,6 +17,8 @@ const (
 	maxReopenedTraces = 2048
 	// A busy node divides both by one more for each reopenTickStep of its tick.
 	reopenTickStep = 10 * time.Millisecond
+	// maxExpiredMatchChecks limits the queue for matches of unknown keys, most of which are false.
+	maxExpiredMatchChecks = 8192
 )
 
 // reopener handles messages about traces that are not being collected. It compares them with the stored revision, and
@@ -80,8 +82,13 @@ func (r *reopener) getCheck(id model.TraceID) *pendingCheck {
 
 func (r *reopener) addPin(pin reportedPin) {
 	if pin.isMatch() && !r.tracker.IsTriggered(pin.release.TraceID) {
-		r.effects.SendRelease(pin.host, new(pin.release))
-		return
+		if !r.tracker.MayHaveExpiredMatch(pin.host) {
+			r.effects.SendRelease(pin.host, new(pin.release))
+			return
+		}
+		if len(r.checks) >= maxExpiredMatchChecks {
+			return // The host lists the trace again.
+		}
 	}
 	pending := r.getCheck(pin.release.TraceID)
 	pending.pins = replacePin(pending.pins, pin)

@@ -21,7 +21,7 @@ func (e *Engine) recordReplayedOverwrites(host *feed.Host, ack *model.FeedAck) {
 	if !ack.IsReplay && host.IsAwaited() {
 		overwrittenTraces = nil
 		for _, overwritten := range ack.Overwritten {
-			if e.tracker.MayHaveMissed(overwritten) {
+			if e.tracker.MayHaveMissed(host, overwritten) {
 				overwrittenTraces = append(overwrittenTraces, overwritten)
 			}
 		}

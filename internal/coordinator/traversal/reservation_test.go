@@ -1,6 +1,7 @@
 package traversal_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -81,5 +82,42 @@ func TestLateSpanIsStoredAfterADiscardAtTheEndOfTheWindow(t *testing.T) {
 			}
 			s.requireTrace(30*time.Second, "complete with 2 spans")
 		}
+	}
+}
+
+func TestLateSpanThatIsOverwrittenWhileItsHostMissesTheRenewalIsListed(t *testing.T) {
+	const lateSpanAt = 100 * time.Second
+	for _, hasElection := range []bool{false, true} {
+		s := newScheduleWithLateSpan(t, lateSpanAt)
+		s.runUntil(lateSpanAt - time.Millisecond)
+		s.b.endWatches()
+		s.b.setConnected(false)
+		s.runFor(time.Second)
+		s.b.evictSummaries()
+		if s.runFor(40 * time.Second); hasElection {
+			s.electLeader()
+		}
+		s.b.setConnected(true)
+		s.requireTrace(10*time.Second, "incomplete with 1 spans, b history_expired")
+	}
+}
+
+func TestLateSpanIsStoredIfItsHostReturnsAfterTheKeyHasExpired(t *testing.T) {
+	const lateSpanAt = model.LateWindow - 5*time.Second
+	for seed := range uint64(8) { // The host lists the trace or reports it, at random.
+		s := newScheduleWithLateSpan(t, lateSpanAt)
+		late := s.simulatedRequest
+		s.runUntil(lateSpanAt - time.Second)
+		s.b.setConnected(false)
+		s.runFor(45 * time.Second)
+		s.simulatedRequest = s.addRequest()
+		s.trigger("a") // The log expires its entries.
+		s.runFor(time.Second)
+		s.electLeader()
+		s.runFor(time.Second)
+		s.simulatedRequest, s.random = late, rand.New(rand.NewPCG(seed, 0))
+		s.b.traces[s.id[15]].pin = nil // An inexact match has no firm pin, and so sends no reminder.
+		s.b.setConnected(true)
+		s.requireTrace(10*time.Second, "complete with 2 spans")
 	}
 }

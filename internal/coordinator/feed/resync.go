@@ -1,0 +1,49 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// silence is the latest period in which a host did not answer the feed. Its answers in the maxUnwatchedTime after that may describe
+// records that are as much older.
+type silence struct {
+	from, to time.Duration // from is never if this leader does not know it.
+}
+
+// recordSilence precedes the sync of a session. It extends a period whose answers may not be complete.
+func (h *Host) recordSilence(now time.Duration) {
+	if h.acknowledgedAt == never || h.acknowledgedAt > h.silence.to+maxUnwatchedTime {
+		h.silence.from = h.acknowledgedAt
+	}
+	h.silence.to = now
+}
+
+// getRecentSilence returns false if the host has had the time to answer for its last silence.
+func (t *Tracker) getRecentSilence(host *Host) (recent silence, isRecent bool) {
+	now := t.summary.refreshedAt
+	if !host.isSynced {
+		return silence{host.acknowledgedAt, now}, true
+	}
+	return host.silence, now-host.silence.to <= maxUnwatchedTime
+}
+
+// MayHaveMissed reports whether host may have received and overwritten a record while it did not watch the reserved key.
+func (t *Tracker) MayHaveMissed(host *Host, overwritten model.OverwrittenTrace) bool {
+	maxAge := maxUnwatchedTime
+	if recent, isRecent := t.getRecentSilence(host); isRecent {
+		maxAge += t.summary.refreshedAt - max(recent.from, t.summary.refreshedAt-model.LateWindow)
+	}
+	_, isRenewed := t.renewal.keys[overwritten.Key]
+	return isRenewed && overwritten.Age <= maxAge
+}
+
+// MayHaveExpiredMatch reports whether host may list a record that arrived in the late window of a key that IsTriggered has forgotten.
+func (t *Tracker) MayHaveExpiredMatch(host *Host) bool {
+	recent, isRecent := t.getRecentSilence(host)
+	if recent.from == never {
+		recent.from = t.history.termStart // The record has each host that was silent for longer.
+	}
+	return isRecent && recent.to-recent.from > MaxLag
+}
