@@ -106,3 +106,12 @@ func TestTriggerAfterAnInterruptedRestoreKeepsTheLoss(t *testing.T) {
 	require.Equal(t, restoredPartCount+1, len(listSpanNames(revisions)))
 	require.Equal(t, model.StatusComplete, target.decodeLastManifest(revisions).Status)
 }
+
+func TestPartsAreNotMergedOneByOneIntoAnotherHistory(t *testing.T) {
+	t.Parallel()
+	source, target := startHistoryClusters(t)
+	source.storeLargeRevisions(true)
+	target.storeSpan(historyTraceID, "other", "", true)
+	require.ErrorIs(t, target.restoreParts(source.createBackup(), 1), errInterrupted)
+	require.Equal(t, 1, len(target.readRevisions(historyTraceID)))
+}

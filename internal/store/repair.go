@@ -113,6 +113,12 @@ func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revis
 		return err
 	}
 	stored, err := trace.listStoredRevisions()
+	if err == nil { // A stored revision without span data must remain repairable.
+		stored, err = history.ConvertReleasedLosses(stored, false)
+	}
+	if err == nil { // The backup's position is past the segments that were lost before it was taken, so only its gaps show them.
+		imported, err = history.ConvertReleasedLosses(imported, true)
+	}
 	retained := stored
 	coveredPosition := m.options.CoveredPosition
 	lostPosition, isUncovered, isListed := state.LocateLostRevision(id, catalog.Extent{Start: coveredPosition, End: state.EndPosition})

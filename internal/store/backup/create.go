@@ -58,7 +58,7 @@ func Create(ctx context.Context, source Source, directory string, progress *Prog
 	if err != nil {
 		return CreateResult{}, err
 	}
-	next := manifest{formatVersion, listing.ClusterID, takenAt, make([][]file, len(listing.Shards))}
+	next := manifest{FormatVersion: formatVersion, ClusterID: listing.ClusterID, TakenAt: takenAt, Shards: make([][]file, len(listing.Shards))}
 	var copiedBytes atomic.Int64
 	for _, shard := range listing.Shards {
 		for _, pack := range shard.Packs {
@@ -80,6 +80,9 @@ func Create(ctx context.Context, source Source, directory string, progress *Prog
 	if err == nil {
 		err = checkUpdate(directory, &previous, &listing)
 	}
+	if err == nil && checkUpdate(directory, &next, &listing) != nil { // The files from before the loss do not record it.
+		err = errors.New("a forced recovery gave up data during the backup: repeat it")
+	}
 	if err == nil {
 		err = writeManifest(directory, &next)
 	}
@@ -90,8 +93,11 @@ func Create(ctx context.Context, source Source, directory string, progress *Prog
 }
 
 func writeManifest(directory string, m *manifest) error {
-	encoded, err := json.Marshal(m)
-	if err != nil {
+	checked := *m
+	sum, sumErr := m.computeChecksum()
+	checked.Checksum = sum
+	encoded, err := json.Marshal(checked)
+	if err = errors.Join(sumErr, err); err != nil {
 		return err
 	}
 	return durable.WriteFile(filepath.Join(directory, manifestName), encoded)
@@ -162,20 +168,21 @@ type shardCopier struct {
 }
 
 // listReusable returns, by pack, the files of the previous backup that kept their size, and those of interrupted ones.
+// The latter have a LossVersion of zero, because their names do not record it.
 func (c *shardCopier) listReusable(previous []file) (map[string][]file, error) {
 	if err := durable.CreateDirectory(c.directory); err != nil {
 		return nil, err
 	}
-	sizes, filesByPack := make(map[string]int64), make(map[string][]file)
+	listedFiles, filesByPack := make(map[string]file), make(map[string][]file)
 	for _, listed := range previous {
-		sizes[listed.getName()] = listed.Bytes
+		listedFiles[listed.getName()] = listed
 	}
 	entries, err := os.ReadDir(c.directory)
 	for _, entry := range entries {
 		found, isValid := parseFileName(entry.Name())
 		status, err := entry.Info()
-		if size, isListed := sizes[entry.Name()]; isValid && err == nil && (!isListed || size == status.Size()) {
-			found.Bytes = status.Size()
+		if listed, isListed := listedFiles[entry.Name()]; isValid && err == nil && (!isListed || listed.Bytes == status.Size()) {
+			found.Bytes, found.LossVersion = status.Size(), listed.LossVersion
 			filesByPack[found.Pack] = append(filesByPack[found.Pack], found)
 		}
 	}
@@ -194,7 +201,8 @@ func (c *shardCopier) copyPacks(ctx context.Context, packs []client.BackupPack, 
 		for offset := int64(0); offset < pack.Length && err == nil; {
 			next := file{Pack: pack.ID, Version: pack.Version, Position: pack.Position, Start: offset, LossVersion: pack.LossVersion}
 			for _, found := range reusable[pack.ID] {
-				if found.Version == pack.Version && found.Start == offset && found.End > max(offset, next.End) && found.End <= pack.Length && c.isIntact(ctx, found) {
+				isCurrent := found.Version == pack.Version && found.LossVersion == pack.LossVersion
+				if isCurrent && found.Start == offset && found.End > max(offset, next.End) && found.End <= pack.Length && c.isIntact(ctx, found) {
 					next.End, next.Bytes = found.End, found.Bytes
 				}
 			}

@@ -7,6 +7,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -39,6 +41,16 @@ type manifest struct {
 	// TakenAt precedes the cut of every shard. It is zero until the first backup into the directory has finished.
 	TakenAt time.Time `json:"taken_at,omitzero"`
 	Shards  [][]file  `json:"shards"` // The files of each shard, in log order.
+	// Checksum is absent from the manifest of an earlier release.
+	Checksum string `json:"checksum,omitempty"`
+}
+
+// computeChecksum covers the values and not their formatting.
+func (m *manifest) computeChecksum() (string, error) {
+	content := *m
+	content.Checksum = ""
+	encoded, err := json.Marshal(content)
+	return fmt.Sprintf("%08x", checksum.Compute(encoded)), err
 }
 
 // file describes a sequence of segments with the revisions of a range of one pack.
@@ -86,6 +98,15 @@ func readManifest(directory string) (m manifest, err error) {
 	}
 	if m.FormatVersion != formatVersion {
 		return m, fmt.Errorf("%s has format_version %d, expected %d", path, m.FormatVersion, formatVersion)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.DisallowUnknownFields()
+	sum, err := m.computeChecksum()
+	if err = errors.Join(err, decoder.Decode(new(manifest))); err == nil && m.Checksum != "" && m.Checksum != sum {
+		err = fmt.Errorf("its checksum is %s, expected %s", sum, m.Checksum)
+	}
+	if err != nil {
+		return m, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return m, nil
 }

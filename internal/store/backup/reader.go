@@ -79,6 +79,9 @@ func (r *shardReader) countPages(ctx context.Context) (damage, err error) {
 			r.progress.DoneBytes.Add(int64(len(data) / 2))
 			return ctx.Err()
 		})
+		if status, statErr := os.Stat(r.getPath(index)); fileDamage == nil && statErr == nil && status.Size() > r.files[index].Bytes {
+			fileDamage = fmt.Errorf("%s has %d bytes, but %s lists %d", r.getPath(index), status.Size(), manifestName, r.files[index].Bytes)
+		}
 		if fileDamage != nil {
 			damage, r.firstDamagedIndex, r.lastDamagedIndex = errors.Join(damage, fileDamage), min(r.firstDamagedIndex, index), index
 		}

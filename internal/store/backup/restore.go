@@ -105,15 +105,19 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 }
 
 // findCoveredPosition returns the end of the part of the shard's log that files hold. After a forced recovery, the log reuses the
-// positions of discarded commits.
+// positions of discarded commits, so only a pack that both have proves a position.
 func findCoveredPosition(files []file, shard *client.BackupShard) (position int64) {
-	lengths := make(map[string]int64, len(shard.Packs))
+	packs := make(map[string]client.BackupPack, len(shard.Packs))
 	for _, pack := range shard.Packs {
-		lengths[pack.ID] = pack.Length
+		packs[pack.ID] = pack
 	}
 	for _, listed := range files {
-		if length := lengths[listed.Pack]; listed.Position+listed.End > shard.StartPosition && listed.End > length {
-			return listed.Position + length
+		switch pack, found := packs[listed.Pack]; {
+		case listed.Position+listed.End <= shard.StartPosition:
+		case !found || pack.Position != listed.Position:
+			return position
+		case listed.End > pack.Length:
+			return listed.Position + pack.Length
 		}
 		position = listed.Position + listed.End
 	}
