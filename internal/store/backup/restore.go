@@ -55,12 +55,13 @@ type RestoreResult struct {
 
 // restorer is the state that the shards of one Restore share.
 type restorer struct {
-	destination  Destination
-	progress     *Progress
-	shardCount   int                 // Of destination.
-	requestSlots *semaphore.Weighted // See retryExclusively.
-	mutex        sync.Mutex
-	result       RestoreResult
+	destination    Destination
+	progress       *Progress
+	shardCount     int                 // Of destination.
+	requestSlots   *semaphore.Weighted // See retryExclusively.
+	isOtherCluster bool                // The backup is not that of destination.
+	mutex          sync.Mutex
+	result         RestoreResult
 }
 
 // Restore adds the traces in directory to a cluster. It is idempotent. With a nil destination it only verifies the backup.
@@ -84,7 +85,7 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 		if err != nil {
 			return r.result, err
 		}
-		r.shardCount = len(listing.Shards)
+		r.shardCount, r.isOtherCluster = len(listing.Shards), listing.ClusterID != listed.ClusterID
 	}
 	// A damaged file or a refused trace ends no shard, so that as much as possible is restored.
 	damages := make([]error, len(listed.Shards))
@@ -144,6 +145,9 @@ func (r *restorer) restoreShard(ctx context.Context, directory string, files []f
 	}
 	err = reader.forEachTrace(ctx, func(revisions []model.Revision, isUnfinished bool) (err error) {
 		r.countTrace(&revisions[0].Header, isUnfinished)
+		if r.isOtherCluster {
+			history.EndWatch(revisions, time.Now().UnixMicro())
+		}
 		page := createPage(revisions)
 		if page.CountDecodedBytes() > maxAtomicTraceBytes && r.destination != nil {
 			if unmarked, _ := history.RemoveLastPartMark(revisions); history.IsLinear(unmarked) && !history.HasStorageLoss(unmarked...) {
