@@ -204,7 +204,7 @@ func (receiver *Receiver) ingestRequest(ctx context.Context, sent payload) (expo
 	defer receiver.decodeMutex.Unlock()
 	if err == nil {
 		err = receiver.storeSpans(content.data, sent.isJSON)
-	} else if errors.Is(err, errBusy) || errors.Is(err, errTooLarge) && startsAsOTLP(content.data, sent.isJSON) ||
+	} else if errors.Is(err, errBusy) || errors.Is(err, errTooLarge) && mayBeOTLP(content.data, sent.isJSON) ||
 		receiver.containsSpan(content.data, sent.isJSON) {
 		// Input without any span is not a loss, so that stray requests do not make the host's traces incomplete.
 		receiver.sink.RecordLoss()
@@ -286,13 +286,17 @@ func (receiver *Receiver) containsSpan(prefix []byte, isJSON bool) (found bool) 
 	return false
 }
 
-// startsAsOTLP reports whether the prefix of a request has the field resource_spans. Its first trace ID may follow the prefix.
-func startsAsOTLP(prefix []byte, isJSON bool) bool {
+// mayBeOTLP reports whether the prefix of a request has the field resource_spans, or is empty because the request got no memory.
+// Its first trace ID may follow the prefix.
+func mayBeOTLP(prefix []byte, isJSON bool) bool {
+	if len(prefix) == 0 {
+		return true
+	}
 	if isJSON {
 		return bytes.Contains(prefix, []byte(`"resourceSpans"`)) || bytes.Contains(prefix, []byte(`"resource_spans"`))
 	}
 	const resourceSpansTag = 0x0a
-	return len(prefix) > 0 && prefix[0] == resourceSpansTag
+	return prefix[0] == resourceSpansTag
 }
 
 func (receiver *Receiver) countFailure(err error) {

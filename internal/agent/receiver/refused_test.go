@@ -120,3 +120,16 @@ func TestOversizedRequestIsNotRetryableWhileMemoryIsShort(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 	}
 }
+
+func TestOversizedRequestThatGetsNoMemoryIsALoss(t *testing.T) {
+	for _, isJSON := range []bool{false, true} {
+		sink := new(refusalSink)
+		receiver := newSmallReceiver(sink)
+		receiver.searchTimeout, receiver.memory.maxWaitingBytes = readTimeout, 0
+		require.True(t, receiver.memory.pooledBytes.TryAcquire(minPoolBytes))
+		request, _ := encodeTraces(t, 4_300_000, isJSON)
+		_, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(request), length: int64(len(request)), isJSON: isJSON})
+		require.ErrorIs(t, err, errTooLarge)
+		require.True(t, sink.HostLoss, "isJSON=%v", isJSON)
+	}
+}
