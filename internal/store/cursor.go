@@ -49,7 +49,17 @@ type FinishedTrace struct {
 	Revisions []model.Revision
 	// ExportedCount is the length of the prefix of Revisions that an earlier FinishedTrace held.
 	ExportedCount int
-	EndPosition   int64 // Of the segment.
+	// ExportedPart is the last revision of that prefix with its part mark, which Revisions lacks. It is nil if there was no mark.
+	ExportedPart *model.Revision
+	EndPosition  int64 // Of the segment.
+}
+
+// ListExportedRevisions returns the first ExportedCount revisions. The last one has the status with which it was exported.
+func (t *FinishedTrace) ListExportedRevisions() []model.Revision {
+	if t.ExportedPart == nil || t.ExportedCount == 0 {
+		return t.Revisions[:t.ExportedCount]
+	}
+	return append(slices.Clone(t.Revisions[:t.ExportedCount-1]), *t.ExportedPart)
 }
 
 // ReadFinished calls visit for each trace with a finished revision in the segment at position. It returns the end of the
@@ -109,6 +119,7 @@ func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, positions
 			trace := &finished[rank]
 			if trace.Revisions, err = traces[rank].listRevisions(); err == nil && len(trace.Revisions) > 1 {
 				trace.ExportedCount, err = s.countExportedRevisions(ctx, state, &traces[rank], pages[rank], positions.Start)
+				trace.ExportedPart = traces[rank].findExportedPart(positions.Start)
 			}
 			if trace.EndPosition = positions.End; len(trace.Revisions) != traces[rank].countRevisions(len(traces[rank].pages)) {
 				trace.ExportedCount = 0 // It counts a revision that history.Summarize has removed.
@@ -134,6 +145,14 @@ func (t *tracePages) countFinishedPages(position int64) int {
 		count--
 	}
 	return count
+}
+
+// findExportedPart returns FinishedTrace.ExportedPart for the segment at position.
+func (t *tracePages) findExportedPart(position int64) *model.Revision {
+	if count := t.countFinishedPages(position); count > 0 && history.HasPartMark(t.pages[count-1].Revision) {
+		return &t.pages[count-1].Revision
+	}
+	return nil
 }
 
 // countExportedRevisions returns FinishedTrace.ExportedCount for the segment at position. The copies in Page.Earlier count

@@ -115,3 +115,27 @@ func TestPartsAreNotMergedOneByOneIntoAnotherHistory(t *testing.T) {
 	require.ErrorIs(t, target.restoreParts(source.createBackup(), 1), errInterrupted)
 	require.Equal(t, 1, len(target.readRevisions(historyTraceID)))
 }
+
+// The export sends a revision without spans only if its status differs from the exported one.
+func TestExportComparesARestoredPartWithTheStatusThatItSent(t *testing.T) {
+	t.Parallel()
+	for _, areFinished := range []bool{true, false} {
+		source, target := startHistoryClusters(t)
+		source.storeLargeRevisions(areFinished)
+		target.restoreBackup(source.createBackup())
+		var sent, compared []model.Status
+		var err error
+		for shard, position := target.getLeaderShard(), int64(0); position < shard.getCatalog().EndPosition; {
+			position, err = shard.ReadFinished(t.Context(), position, func(trace FinishedTrace) error {
+				sent = append(sent, target.decodeLastManifest(trace.Revisions).Status)
+				if exported := trace.ListExportedRevisions(); len(exported) > 0 {
+					compared = append(compared, target.decodeLastManifest(exported).Status)
+				}
+				return nil
+			})
+			require.NoError(t, err)
+		}
+		require.Equal(t, []model.Status{model.StatusIncomplete, model.StatusIncomplete, model.StatusIncomplete, model.StatusComplete}, sent)
+		require.Equal(t, sent[:restoredPartCount-1], compared)
+	}
+}

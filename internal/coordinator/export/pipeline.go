@@ -82,7 +82,7 @@ func (p *pipeline) readSegments(ctx context.Context) error {
 		if len(revisions) <= trace.ExportedCount {
 			return nil
 		}
-		return encoder.addTrace(ctx, revisions, revisions[:trace.ExportedCount], trace.EndPosition)
+		return encoder.addTrace(ctx, revisions, trace.ListExportedRevisions(), trace.EndPosition)
 	}
 	for flushedPosition := position; ctx.Err() == nil; {
 		if len(p.checkpoints) >= maxUncommittedCount { // A full list of refusals can last, so wait without a read slot.

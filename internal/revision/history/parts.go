@@ -49,6 +49,9 @@ func removePartMark(revision *model.Revision) (isRemoved bool) {
 	return isRemoved
 }
 
+// HasPartMark reports whether a restore stored revision as the end of a part.
+func HasPartMark(revision model.Revision) bool { return removePartMark(&revision) }
+
 // RemoveLastPartMark returns revisions without the part mark of the last one, and whether it had one. It does not modify revisions.
 func RemoveLastPartMark(revisions []model.Revision) (_ []model.Revision, isRemoved bool) {
 	if len(revisions) == 0 {
