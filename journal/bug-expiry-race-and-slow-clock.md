@@ -22,10 +22,10 @@ new one. Every replica compares its clock with the majority's every 10 s, and a 
 | The index was being rebuilt, so it listed no page of a pending trace. | The expiry waits, unless the index has stalled. |
 | The export retained the oldest page of a trace that is triggered again and again, although later pages replace it. | It retains only the pages that it reads. |
 | While a collection or the export delayed the expiry, the shard grew past `--max-shard-size` without limit. | Triggers get 429 from two packs above the cap. |
-| With a voter down, a leader with a slow clock wrote its own time. | It writes the latest time that the majority can have, which with one of three down is the faster clock. The expiry uses the earliest. |
+| With a voter down, a leader with a slow clock wrote its own time. | It writes the latest time that the majority can have, with the last known clock of the silent voter. The expiry uses the earliest. |
 | While the index was stalled, the expiry removed the packs that it had not reached, whichever traces were pending. | Such a pack waits for the retention of each pending trigger from before the stall or before the pack was due. They expire one at a time, so the index can resume in between. |
 
 The tests of the last two are in early_expiry_test.go. Neither was reproduced on running programs.
 
-**Cost of those two.** Two clocks do not show which one is wrong. If one is fast while a third voter is down, the packs of that time are kept longer by its error, as those of a leader with a fast clock are, and
+**Cost of those two.** Two clocks do not show which one is wrong. If one is fast while a third voter has [never answered](bug-fast-follower-clock-stops-expiry.md), the packs of that time are kept longer by its error, as those of a leader with a fast clock are, and
 a shard at its size cap refuses triggers meanwhile. A stall that only the expiry would end can last for two retentions instead of one; `force-recovery` ends it at once.

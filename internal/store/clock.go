@@ -1,12 +1,19 @@
 package store
 
 import (
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/store/peer"
 )
 
 const (
 	clockComparisonInterval = 10 * time.Second
+	// clockRetryInterval applies while the clock of a voter is unknown.
+	clockRetryInterval = time.Second
 	// minClockLag is the smallest difference that counts, beyond the delay of the request.
 	minClockLag = time.Second
 )
@@ -16,6 +23,55 @@ const (
 type retentionClock struct {
 	lag        atomic.Int64 // A time.Duration.
 	comparedAt atomic.Pointer[time.Time]
+	// hasAllReadings says that the last comparison had a reading of each voter.
+	hasAllReadings atomic.Bool
+
+	mutex    sync.Mutex
+	readings map[string]clockReading // The last answer of each other voter, by its name.
+}
+
+// clockReading is the time of a peer, and the local monotonic time of the request for it.
+type clockReading struct{ peerTime, requestedAt time.Time }
+
+// majorityTime bounds the latest time that the clocks of a majority of the voters have reached. The bounds differ only if a
+// voter is silent. For earliest, its clock is behind all others. For latest, it has advanced normally since its last answer, or
+// is ahead of all others if it has never answered.
+type majorityTime struct{ earliest, latest time.Time }
+
+// fetchMajorityTime returns zero times if no majority answers. now is the clock of this node, which must be a voter.
+func (s *Shard) fetchMajorityTime(now time.Time) majorityTime {
+	voters := slices.DeleteFunc(s.peers.ListPeers(), func(replica Replica) bool { return !replica.Voter })
+	requestedAt := time.Now()
+	answers := peer.QueryAll[time.Time](s.ctx, peer.PollTimeout, s.peers, voters, "/time", struct{}{})
+	estimated := append(s.clock.updateReadings(voters, answers, requestedAt), now)
+	answered := slices.AppendSeq([]time.Time{now}, maps.Values(answers))
+	voterCount := len(voters) + 1
+	majority := voterCount/2 + 1
+	if len(answered) < majority {
+		return majorityTime{}
+	}
+	slices.SortFunc(answered, time.Time.Compare)
+	slices.SortFunc(estimated, time.Time.Compare)
+	return majorityTime{earliest: answered[len(answered)-majority], latest: estimated[voterCount-majority]}
+}
+
+// updateReadings records answers, and returns the time at requestedAt of each of voters that has ever answered.
+func (c *retentionClock) updateReadings(voters []Replica, answers map[Replica]time.Time, requestedAt time.Time) (times []time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	readings := make(map[string]clockReading, len(voters))
+	for _, voter := range voters {
+		reading, found := c.readings[voter.Name]
+		if peerTime, hasAnswered := answers[voter]; hasAnswered {
+			reading, found = clockReading{peerTime, requestedAt}, true
+		}
+		if found {
+			readings[voter.Name], times = reading, append(times, reading.peerTime.Add(requestedAt.Sub(reading.requestedAt)))
+		}
+	}
+	c.readings = readings
+	c.hasAllReadings.Store(len(readings) == len(voters))
+	return times
 }
 
 func (c *retentionClock) getTime() time.Time { return time.Now().Add(time.Duration(c.lag.Load())) }
@@ -23,8 +79,11 @@ func (c *retentionClock) getTime() time.Time { return time.Now().Add(time.Durati
 // compareClocksIfDue also runs on followers, so that a new leader knows its lag before its first write.
 func (s *Shard) compareClocksIfDue() error {
 	// Round(0) removes the monotonic reading, so that a step of the wall clock makes a comparison due.
-	now := time.Now().Round(0)
-	if comparedAt := s.clock.comparedAt.Load(); comparedAt == nil || now.Before(*comparedAt) || now.Sub(*comparedAt) >= clockComparisonInterval {
+	now, interval := time.Now().Round(0), clockComparisonInterval
+	if !s.clock.hasAllReadings.Load() {
+		interval = clockRetryInterval
+	}
+	if comparedAt := s.clock.comparedAt.Load(); comparedAt == nil || now.Before(*comparedAt) || now.Sub(*comparedAt) >= interval {
 		s.compareClocks(now)
 	}
 	return nil

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
-	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
@@ -154,23 +152,6 @@ func (s *Shard) sealPack(ctx context.Context, term uint64, open catalog.Pack) er
 		return nil
 	}
 	return s.propose(ctx, catalog.EncodeSeal(open.ID))
-}
-
-// majorityTime bounds the latest time that the clocks of a majority of the voters have reached. The bounds differ only if a
-// voter is silent, because its clock may be behind or ahead of all others.
-type majorityTime struct{ earliest, latest time.Time }
-
-// fetchMajorityTime returns zero times if no majority answers. now is the clock of this node, which must be a voter.
-func (s *Shard) fetchMajorityTime(now time.Time) majorityTime {
-	voters := slices.DeleteFunc(s.peers.ListPeers(), func(replica Replica) bool { return !replica.Voter })
-	times := slices.AppendSeq([]time.Time{now}, maps.Values(peer.QueryAll[time.Time](s.ctx, peer.PollTimeout, s.peers, voters, "/time", struct{}{})))
-	voterCount := len(voters) + 1
-	majority := voterCount/2 + 1
-	if len(times) < majority {
-		return majorityTime{}
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	return majorityTime{earliest: times[len(times)-majority], latest: times[voterCount-majority]}
 }
 
 func serveTime(context.Context, struct{}) (time.Time, error) { return time.Now(), nil }

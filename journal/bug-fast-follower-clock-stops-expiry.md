@@ -1,0 +1,11 @@
+# A110: a follower's fast clock stopped the expiry after the other follower had been down
+
+- **Found by:** A model that tested the storage fixes and wrote none of the code.
+- **Symptom:** One follower's clock was a day ahead while the other follower restarted. No pack expired afterwards, and at the size cap 71 of 125 triggers got 429.
+- **Cause:** The fix of D29 took a silent voter's clock for the fastest, so the leader wrote the faster of the two other clocks into its pack.
+- **Fix:** A silent voter counts with its last answer plus the monotonic time since then. One wrong clock of three is then outvoted, whether it is fast or slow. The expiry still uses only current answers.
+- **Test:** `TestOneFastClockIsNotTheTimeOfTheMajorityWhileAVoterIsDown`. The test of the slow leader is unchanged.
+- **Cost:** A replica compares clocks every second until each voter has answered once. If the leader's wall clock and monotonic clock both stop, as in a paused virtual machine, while a voter is down,
+  the packs that it writes until its clock is set expire earlier by that pause.
+- **Remains:** A leader whose process started after the voter went down has no reading of it, and still writes the faster clock. Two clocks do not show which one is wrong.
+- **Rejected:** Lowering a pack's time once all voters answer. A trigger in between relies on that time and makes no copy of its trace, which would then expire early. It also needs a new catalog command.
