@@ -58,6 +58,8 @@ type pageLoader struct {
 	id       model.TraceID
 	location index.Location
 	loaded   tracePages // Empty, or the page at location.
+
+	readAhead readAheadBuffer
 }
 
 // attachToTrace sets the Data of a trace that was read without it. It reads each page once, which settles its losses.
