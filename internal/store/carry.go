@@ -69,7 +69,7 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 				builder.Replace(indexes[rank], &revision, nil)
 			}
 		case !s.outlivesPack(ids[rank], pack.WrittenAtUnixMicro):
-		case s.copyEarlierRevisions(ctx, builder, indexes[rank], &revision, budget):
+		case s.copyEarlierRevisions(ctx, builder, indexes[rank], &revision, trace.getReplacingPosition(), budget):
 		case pack.Position < retainedPosition:
 			retained, retainedPosition = pack.ID, pack.Position
 		}
@@ -77,9 +77,11 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 	return retained, nil
 }
 
-// copyEarlierRevisions makes no copies that exceed budget.
-func (s *Shard) copyEarlierRevisions(ctx context.Context, builder *segment.Builder, index int, revision *model.Revision, budget *carryBudget) (isCopied bool) {
-	trace, state, err := s.readForCopy(ctx, revision.Header.TraceID, budget)
+// copyEarlierRevisions makes no copies that exceed budget. See readWithinLimit for startPosition.
+func (s *Shard) copyEarlierRevisions(
+	ctx context.Context, builder *segment.Builder, index int, revision *model.Revision, startPosition int64, budget *carryBudget,
+) (isCopied bool) {
+	trace, state, err := s.readForCopy(ctx, revision.Header.TraceID, startPosition, budget)
 	if err != nil || trace.awaitsRepair(state) {
 		return false
 	}

@@ -48,27 +48,41 @@ func (b *carryBudget) releasePermit() {
 	}
 }
 
-// readForCopy returns a trace with its span data, or ErrLookupTooLarge if that exceeds budget.
-func (s *Shard) readForCopy(ctx context.Context, id model.TraceID, budget *carryBudget) (*tracePages, *catalog.Catalog, error) {
+// readForCopy returns a trace with its span data, or ErrLookupTooLarge if that exceeds budget. See readWithinLimit for startPosition.
+func (s *Shard) readForCopy(ctx context.Context, id model.TraceID, startPosition int64, budget *carryBudget) (*tracePages, *catalog.Catalog, error) {
 	limitBytes := int64(maxCarriedBytes)
 	if memoryLimitBytes := s.node.config.MemoryLimitBytes; memoryLimitBytes > 0 {
 		limitBytes = min(limitBytes, memoryLimitBytes/carryLimitDivisor)
 	}
 	if budget.heldPermit == nil {
-		if trace, state, err := s.readWithinLimit(ctx, id, budget, limitBytes/smallCarryDivisor); !errors.Is(err, ErrLookupTooLarge) {
+		if trace, state, err := s.readWithinLimit(ctx, id, startPosition, budget, limitBytes/smallCarryDivisor); !errors.Is(err, ErrLookupTooLarge) {
 			return trace, state, err
 		}
 		if err := budget.acquirePermit(ctx, s); err != nil {
 			return nil, nil, err
 		}
 	}
-	return s.readWithinLimit(ctx, id, budget, limitBytes)
+	return s.readWithinLimit(ctx, id, startPosition, budget, limitBytes)
 }
 
-func (s *Shard) readWithinLimit(ctx context.Context, id model.TraceID, budget *carryBudget, limitBytes int64) (*tracePages, *catalog.Catalog, error) {
-	traces, state, err := s.readCurrentTraces(ctx, []model.TraceID{id}, reserveUpTo(new(limitBytes-budget.usedBytes)))
+// getReplacingPosition returns the position of the page that has replaced the earlier pages of the trace, or zero.
+func (t *tracePages) getReplacingPosition() int64 {
+	if len(t.pages) == 0 || len(t.pages[0].Earlier) == 0 {
+		return 0
+	}
+	return t.positions[0]
+}
+
+// readWithinLimit neither reads nor counts the pages below startPosition, which is getReplacingPosition of an earlier read.
+func (s *Shard) readWithinLimit(
+	ctx context.Context, id model.TraceID, startPosition int64, budget *carryBudget, limitBytes int64,
+) (*tracePages, *catalog.Catalog, error) {
+	traces, state, err := s.readTracesFrom(ctx, []model.TraceID{id}, startPosition, reserveUpTo(new(limitBytes-budget.usedBytes)))
 	if err != nil {
 		return nil, nil, err
+	}
+	if traces[0].getReplacingPosition() < startPosition { // That page is lost, so the earlier ones count again.
+		return s.readWithinLimit(ctx, id, 0, budget, limitBytes)
 	}
 	usedBytes := budget.usedBytes
 	for index := range traces[0].pages {

@@ -19,7 +19,7 @@ func TestOneSegmentOfANodeAtATimeHasLargeCopies(t *testing.T) {
 			cluster, first := startClusterWithLargeTrace(t, factor*carriedDataBytes)
 			shard := cluster.getLeaderShard()
 			readForCopy := func(ctx context.Context, budget *carryBudget) error {
-				_, _, err := shard.readForCopy(ctx, historyTraceID, budget)
+				_, _, err := shard.readForCopy(ctx, historyTraceID, 0, budget)
 				return err
 			}
 			requireWaitIfLarge := func(budget carryBudget) {

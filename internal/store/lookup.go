@@ -90,9 +90,21 @@ func (s *Shard) readTracesWithin(
 func reserveWithoutLimit(int64) error { return nil }
 
 // readCurrentTraces returns the pages of each trace, and the catalog that they belong to. See LookupWithin for reserve.
-func (s *Shard) readCurrentTraces(ctx context.Context, ids []model.TraceID, reserve func(int64) error) (traces []tracePages, state *catalog.Catalog, err error) {
+func (s *Shard) readCurrentTraces(ctx context.Context, ids []model.TraceID, reserve func(int64) error) ([]tracePages, *catalog.Catalog, error) {
+	return s.readTracesFrom(ctx, ids, 0, reserve)
+}
+
+// readTracesFrom is readCurrentTraces without the pages below startPosition.
+func (s *Shard) readTracesFrom(
+	ctx context.Context, ids []model.TraceID, startPosition int64, reserve func(int64) error,
+) (traces []tracePages, state *catalog.Catalog, err error) {
 	err = s.readIndexed(ctx, func(current *catalog.Catalog) error {
 		locations, err := s.index.FindPages(current, ids)
+		for rank := range locations {
+			for len(locations[rank]) > 0 && locations[rank][0].Position < startPosition {
+				locations[rank] = locations[rank][1:]
+			}
+		}
 		if state = current; err == nil {
 			traces, err = s.readTracesWithin(ctx, state, ids, locations, reserve)
 		}

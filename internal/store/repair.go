@@ -41,7 +41,7 @@ func (m *historyMerger) appendRevisions(ctx context.Context, trace *tracePages, 
 	cutoff := m.shard.clock.getTime().Add(-m.shard.node.config.getExpiryMargin()).UnixMicro()
 	switch {
 	case len(added) == 0 || len(trace.pages) == 0 || pack.WrittenAtUnixMicro >= cutoff:
-	case m.shard.copyEarlierRevisions(ctx, &m.builder, firstIndex, &added[0], &m.carryBudget):
+	case m.shard.copyEarlierRevisions(ctx, &m.builder, firstIndex, &added[0], trace.getReplacingPosition(), &m.carryBudget):
 	case m.retainedPack.Length == 0 || pack.Position < m.retainedPack.Position:
 		m.retainedPack = pack
 	}
@@ -89,7 +89,7 @@ func (m *historyMerger) mergeTrace(ctx context.Context, trace *tracePages, impor
 		m.result.DamagedIDs = append(m.result.DamagedIDs, id)
 		return nil
 	}
-	return m.replaceTrace(ctx, marked)
+	return m.replaceTrace(ctx, marked, trace.getReplacingPosition())
 }
 
 func (m *historyMerger) countTrace(previous *tracePages) {
@@ -100,11 +100,11 @@ func (m *historyMerger) countTrace(previous *tracePages) {
 	}
 }
 
-// replaceTrace adds one page with the merged history, unless imported changes nothing.
-func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revision) error {
+// replaceTrace adds one page with the merged history, unless imported changes nothing. See readWithinLimit for startPosition.
+func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revision, startPosition int64) error {
 	id := imported[0].Header.TraceID
 	limitBytes := cmp.Or(2*m.shard.node.config.MemoryLimitBytes/ImportLimitDivisor, math.MaxInt64) // It counts span data twice.
-	trace, state, err := m.shard.readWithinLimit(ctx, id, new(carryBudget), limitBytes)
+	trace, state, err := m.shard.readWithinLimit(ctx, id, startPosition, new(carryBudget), limitBytes)
 	if errors.Is(err, ErrLookupTooLarge) {
 		m.result.DamagedIDs, m.result.TooLargeIDs = append(m.result.DamagedIDs, id), append(m.result.TooLargeIDs, id)
 		return nil

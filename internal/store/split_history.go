@@ -255,7 +255,7 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 	}
 	var budget carryBudget
 	defer budget.releasePermit()
-	trace, state, err := s.readForCopy(ctx, id, &budget)
+	trace, state, err := s.readForCopy(ctx, id, traces[0].getReplacingPosition(), &budget)
 	switch {
 	case errors.Is(err, ErrLookupTooLarge):
 		return s.appendMergedHead(ctx, term, id)
