@@ -53,7 +53,7 @@ func TestAllAttributesYieldsEachText(t *testing.T) {
 }
 
 func TestIsUnsentCall(t *testing.T) {
-	const node = "@opentelemetry/instrumentation-http"
+	const node = "@opentelemetry/instrumentation-undici"
 	for _, test := range []struct {
 		scope, message string
 		attributes     []any
@@ -66,6 +66,11 @@ func TestIsUnsentCall(t *testing.T) {
 		{node, "", []any{"error.type", "ENOTFOUND"}, true},
 		{node, "upstream: connection refused", []any{"http.response.status_code", 502}, false},
 		{node, "connection reset by peer", []any{"error.type", "ECONNRESET"}, false},
+		{node, "connect ECONNREFUSED 127.0.0.1:6379", []any{"network.peer.address", "127.0.0.1"}, false},
+		{"@opentelemetry/instrumentation-http", "connect ECONNREFUSED 127.0.0.1:6379", nil, false},
+		{"io.opentelemetry.okhttp-3.0", "", []any{"error.type", "java.net.ConnectException", "network.peer.address", "127.0.0.1"}, false},
+		{"opentelemetry.instrumentation.httpx", "ConnectError: [Errno 111] Connection refused", []any{"network.peer.address", "ledger"}, true},
+		{"opentelemetry.instrumentation.httpx", "ConnectionRefusedError: [Errno 111] Connection refused", nil, false},
 	} {
 		span := otlptest.NewSpan(1, "GET", newAttributes(test.attributes...)...)
 		span.Kind, span.Status = tracepb.Span_SPAN_KIND_CLIENT, &tracepb.Status{Code: tracepb.Status_STATUS_CODE_ERROR, Message: test.message}

@@ -81,6 +81,8 @@ const (
 	linkEdgeEntry             // An entry span of an edge service, with no breadcrumb of this cluster.
 	linkHasCallID             // The span's tracestate names the call that it received.
 	linkHasPort               // The port of the call follows its text, in two bytes.
+	linkMayBeUnsent           // A call that is exempt if it has a child with linkFailedConnection.
+	linkFailedConnection
 
 	// Each search for gaps derives these flags again.
 	linkHasCallee
@@ -162,6 +164,8 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 		link.flags |= linkInternal
 		if fields.Kind == otlp.SpanKindClient {
 			link.flags |= linkExempt
+		} else if otlp.IsFailedConnection(source, fields) {
+			link.flags |= linkFailedConnection
 		}
 	case fields.Kind != otlp.SpanKindClient && fields.Kind != otlp.SpanKindProducer:
 	case fields.StatusCode == otlp.StatusError && otlp.IsUnsentCall(source, span):
@@ -173,7 +177,9 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 		} else if part.Flags&manifest.HostUncounted != 0 {
 			link.flags |= linkHasPort
 		}
-		link.flags |= linkCall
+		if link.flags |= linkCall; fields.StatusCode == otlp.StatusError && otlp.MayBeUnsentCall(source, span) {
+			link.flags |= linkMayBeUnsent
+		}
 	}
 	if link.flags&(linkEntry|linkCall) == linkEntry && part.Flags&unlinkedFlags != 0 {
 		if structure.text = append(structure.text, otlp.GetServiceName(source)...); link.flags&linkEdgeEntry != 0 {
