@@ -63,7 +63,27 @@ func readCall(source *otlp.Source, span []byte) call {
 	default:
 		c.setAddress(peer)
 	}
+	if c.port == 0 && len(url) > 0 {
+		c.port = getURLPort(url, c.host)
+	}
 	return c
+}
+
+// getURLPort returns the explicit or default port of an absolute URL, or 0 if that is unknown or the URL names another host.
+func getURLPort(url, host []byte) int {
+	var address call
+	address.setAddress(getAuthority(url))
+	switch scheme, _, _ := bytes.Cut(url, []byte("://")); {
+	case !bytes.Equal(address.host, host):
+		return 0
+	case address.port != 0:
+		return address.port
+	case bytes.EqualFold(scheme, []byte("http")):
+		return 80
+	case bytes.EqualFold(scheme, []byte("https")):
+		return 443
+	}
+	return 0
 }
 
 func (c *call) setAddress(address []byte) {

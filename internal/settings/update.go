@@ -2,6 +2,7 @@ package settings
 
 import (
 	"encoding/json"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +24,8 @@ const (
 	nameSeparators  = ",\n"
 	keySeparators   = ",\n \t"
 )
+
+var nextNamePattern = regexp.MustCompile(`,\s*(?:` + topicPrefix + "|" + scopePrefix + ")")
 
 // Validators check the values that only the agent's packages can interpret.
 type Validators struct {
@@ -97,11 +100,7 @@ func parseDestinations(node *yaml.Node) (any, error) {
 
 func parseDestinationElement(node *yaml.Node) (destinations []Destination, err error) {
 	if node.Kind != yaml.MappingNode {
-		texts, err := parseStrings(node, nameSeparators)
-		for _, text := range texts {
-			destinations = append(destinations, ParseDestination(text))
-		}
-		return destinations, err
+		return parseDestinationText(node)
 	}
 	var d Destination
 	parsers := fieldParsers{}
@@ -113,6 +112,34 @@ func parseDestinationElement(node *yaml.Node) (destinations []Destination, err e
 	}
 	err = parsers.parseMapping(node)
 	return []Destination{d}, err
+}
+
+// parseDestinationText splits a string at newlines and commas. A topic or scope ends only at a newline or at the next topic=
+// or scope=, because its name may have commas: aio-pika's is EXCHANGE,ROUTING_KEY, and either part may be empty.
+func parseDestinationText(node *yaml.Node) (destinations []Destination, err error) {
+	lines, err := parseStrings(node, "\n")
+	if err != nil {
+		return nil, err
+	}
+	seen := map[string]bool{}
+	for _, line := range lines {
+		for line != "" && len(destinations) <= maxListLength {
+			text, isName := line, strings.HasPrefix(line, topicPrefix) || strings.HasPrefix(line, scopePrefix)
+			if !isName {
+				text, _, _ = strings.Cut(line, ",")
+			} else if match := nextNamePattern.FindStringIndex(line); match != nil {
+				text = line[:match[0]]
+			}
+			text, line = strings.TrimSpace(text), strings.TrimSpace(strings.TrimPrefix(line[len(text):], ","))
+			if isName && strings.Contains(text, ", ") {
+				return nil, newNodeError(node, "%q may be one name or several destinations; write {topic: NAME}, {scope: NAME} or one element for each", text)
+			}
+			if text != "" && !seen[text] {
+				destinations, seen[text] = append(destinations, ParseDestination(text)), true
+			}
+		}
+	}
+	return destinations, nil
 }
 
 func parseExportWait(node *yaml.Node) (any, error) {
