@@ -3,15 +3,15 @@
 - **Found by:** a model that tested the clients and wrote none of the code.
 - **Symptom:** One callee stood for both, so a trace was `complete` without a host.
 - **Cause:** The plug-ins reused the ID of an open client span whatever the carrier. All clients took a breadcrumb in the carrier to be unsent.
-- **Fix:** In Go, each injection of a span is a new call. A plug-in reuses the ID only of a client or producer span whose context is in the carrier. In all
+- **Fix:** In Go, each injection of a span is a new call. A plug-in reuses an ID only if that span's context is in the carrier. In all
   four clients, a child span that overwrites its parent's breadcrumb makes a new call, and an empty visit matches the parent's call.
 - **Test:** Four shared vectors, `TestEachInjectionIntoOneCarrierIsACall` and `TestInjectedRequestThatIsSentTwiceMakesTwoCalls`.
 - **Cost:** An injection that is overwritten in any other way, and never sent, now gives `call_unresolved`. Two layers of instrumentation write one more
   visit and call.
 - **Remains:** If the parent's carrier was sent before the child reused it, the absence of that first callee is unnoticed. No fix is possible: the client
   sees the same calls as for two layers around one request, and an absent callee leaves no record, so each such request would be `incomplete`. For the
-  same reason, one client or producer span of a plug-in keeps its ID in one carrier. So does a child if the carrier cannot be read, in Java unless the
-  destinations differ. A failed host is listed all the same, because every host is a candidate.
+  same reason, a child keeps its parent's ID if the carrier cannot be read, in Java unless the destinations differ, and so does a span of Java's stock
+  instrumentation that is injected again (bug-plugin-failover.md). A failed host is listed all the same, because every host is a candidate.
 - **Failed attempt:** Found by a model that tested the fix and wrote none of the code. A new ID for every Go injection gave `call_unresolved` if the
   base of `retracehttp` injected again. Until it is finished, a tracked call now keeps its ID, or stays external, in the carrier that has it
   (`TestTrackedCallKeepsItsIDUntilItIsFinished`, `TestExternalTrackedCallStaysExternalUntilItIsFinished`).

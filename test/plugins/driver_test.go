@@ -66,10 +66,12 @@ type command struct {
 	Op         string            `json:"op"`
 	Span       string            `json:"span,omitempty"`
 	Kind       int               `json:"kind,omitempty"`
+	Scope      string            `json:"scope,omitempty"`
 	Parent     string            `json:"parent,omitempty"`
 	Headers    map[string]string `json:"headers,omitempty"`
 	Attributes map[string]string `json:"attributes,omitempty"`
 	Link       *command          `json:"link,omitempty"`
+	Links      []command         `json:"links,omitempty"`
 	Count      int               `json:"count"`
 	Name       string            `json:"name"`
 }

@@ -2,7 +2,7 @@
 'use strict';
 
 const { trace } = require('@opentelemetry/api');
-const { TRACE_STATE_KEY } = require('./visits');
+const { TRACE_STATE_KEY, setSampledLinks } = require('./visits');
 
 /** @import { tracing as sdk } from '@opentelemetry/sdk-node' */
 
@@ -16,6 +16,7 @@ function createRecordingSampler(delegate) {
   return {
     shouldSample(context, traceId, name, kind, attributes, links) {
       const result = delegate.shouldSample(context, traceId, name, kind, attributes, links);
+      setSampledLinks(links);
       return {
         decision: result.decision === NOT_RECORD ? RECORD : result.decision,
         attributes: result.attributes,

@@ -4,7 +4,7 @@
 const { isSpanContextValid, trace } = require('@opentelemetry/api');
 const { generateId } = require('./ids');
 
-/** @import { Context, SpanContext } from '@opentelemetry/api' */
+/** @import { Context, Link, SpanContext } from '@opentelemetry/api' */
 /** @import { tracing as sdk } from '@opentelemetry/sdk-node' */
 
 /**
@@ -27,12 +27,17 @@ const { generateId } = require('./ids');
  * @property {boolean} isOpen
  * @property {boolean} isCovered
  * @property {boolean} isOverwritten A descendant has overwritten the injection of callId.
+ * @property {readonly Link[]} initialLinks Before the SDK's limit, until the span ends.
  */
 
 const TRACE_STATE_KEY = 'retrace';
 const [INTERNAL, SERVER, CLIENT, PRODUCER, CONSUMER] = [1, 2, 3, 4, 5]; // OTLP span kinds, which are the API's plus 1.
 const BREADCRUMB = Symbol('retrace.breadcrumb');
 const STATE = Symbol('retrace.state');
+/** @type {readonly Link[]} */
+const NO_LINKS = [];
+
+let sampledLinks = NO_LINKS;
 
 /** @typedef {{spanContext(): SpanContext, [STATE]?: SpanState}} TrackedSpan */
 /** @typedef {SpanContext & {[BREADCRUMB]?: string}} RemoteContext */
@@ -54,6 +59,14 @@ function isCounted(span) {
   return span[STATE] !== undefined;
 }
 
+/**
+ * Passes the links of the next span from the sampler, which gets all of them, to onStart.
+ * @param {Link[] | undefined} links
+ */
+function setSampledLinks(links) {
+  sampledLinks = links?.length ? links : NO_LINKS;
+}
+
 /** @param {RemoteContext} context */
 function getBreadcrumb(context) {
   const value = context[BREADCRUMB] ?? context.traceState?.get(TRACE_STATE_KEY);
@@ -61,12 +74,12 @@ function getBreadcrumb(context) {
 }
 
 /**
- * Reports whether an injection replaces the latest one of `state`, and so is the same request.
+ * Reports whether an injection replaces the latest one of the client span `state`.
  * @param {string | undefined} previousHeaders
  * @param {SpanState} state
  */
-function overwritesCall(previousHeaders, { callId, kind, spanId }) {
-  return callId !== '' && (kind === CLIENT || kind === PRODUCER) && (previousHeaders?.includes(spanId) ?? kind === CLIENT);
+function overwritesCall(previousHeaders, { callId, spanId }) {
+  return callId !== '' && (previousHeaders?.includes(spanId) ?? true);
 }
 
 class VisitProcessor {
@@ -101,7 +114,8 @@ class VisitProcessor {
       parentState.isCovered = true; // Its context never left the process, so this span is its callee.
       this.#acknowledgeCall({ traceId, spanId: parentState.spanId }, '');
     }
-    span[STATE] = { visit, kind, ancestor, spanId, callId: '', isOpen: true, isCovered: false, isOverwritten: false };
+    span[STATE] = { visit, kind, ancestor, spanId, callId: '', isOpen: true, isCovered: false, isOverwritten: false, initialLinks: sampledLinks };
+    sampledLinks = NO_LINKS;
   }
 
   /** @param {sdk.ReadableSpan & TrackedSpan} span */
@@ -109,7 +123,9 @@ class VisitProcessor {
     const state = span[STATE];
     if (!state) return; // It started before the plug-in.
     const { visit, kind } = state;
-    for (const link of span.links) this.#recordLink(link.context, kind);
+    const links = span.droppedLinksCount ? new Map([...state.initialLinks, ...span.links].map((link) => [link.context, link])).values() : span.links;
+    for (const link of links) this.#recordLink(link.context, kind);
+    state.initialLinks = NO_LINKS;
     this.#exporter.addSpan(span);
     state.isOpen = false;
     if (kind !== INTERNAL) state.ancestor = undefined; // A chain of jobs would keep every earlier state alive.
@@ -161,7 +177,7 @@ class VisitProcessor {
    */
   #assignCallId(state, previousHeaders, token) {
     const { ancestor } = state;
-    let callId = overwritesCall(previousHeaders, state) ? state.callId : '';
+    let callId = ''; // A further injection of one span may be a request to another server, also with the same carrier.
     state.isCovered = true;
     if (ancestor) {
       ancestor.isCovered = true;
@@ -252,4 +268,5 @@ exports.CLIENT = CLIENT;
 exports.TRACE_STATE_KEY = TRACE_STATE_KEY;
 exports.VisitProcessor = VisitProcessor;
 exports.formatBreadcrumbWithoutHost = formatBreadcrumbWithoutHost;
+exports.setSampledLinks = setSampledLinks;
 exports.isCounted = isCounted;

@@ -1,13 +1,14 @@
 """Records every span, and leaves the sampled flag, which other exporters obey, to the service's own sampler."""
 
+from collections.abc import Sequence
 from typing import Any
 
 from opentelemetry.context import Context
 from opentelemetry.sdk.trace.sampling import Decision, Sampler, SamplingResult
-from opentelemetry.trace import SpanKind
+from opentelemetry.trace import Link, SpanKind
 from opentelemetry.util.types import Attributes
 
-from retrace_otel._visits import TRACE_STATE_KEY
+from retrace_otel._visits import TRACE_STATE_KEY, sampled_links
 
 
 class RecordingSampler(Sampler):
@@ -21,10 +22,12 @@ class RecordingSampler(Sampler):
         name: str,
         kind: SpanKind | None = None,
         attributes: Attributes = None,
+        links: Sequence[Link] | None = None,
         *args: Any,
         **kwargs: Any,
     ) -> SamplingResult:
-        result = self._delegate.should_sample(parent_context, trace_id, name, kind, attributes, *args, **kwargs)
+        result = self._delegate.should_sample(parent_context, trace_id, name, kind, attributes, links, *args, **kwargs)
+        sampled_links.links = tuple(links) if links and isinstance(links, Sequence) else ()
         state = result.trace_state
         if state and TRACE_STATE_KEY in state:
             state = state.delete(TRACE_STATE_KEY)

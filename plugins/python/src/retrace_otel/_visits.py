@@ -2,11 +2,11 @@
 
 import random
 import threading
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from opentelemetry.context import Context
 from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
-from opentelemetry.trace import SpanContext, SpanKind
+from opentelemetry.trace import Link, SpanContext, SpanKind
 
 from retrace_otel._agent import FLUSH_TIMEOUT_S
 from retrace_otel._exporter import Exporter
@@ -21,6 +21,10 @@ _KINDS = (None, SpanKind.INTERNAL, SpanKind.SERVER, SpanKind.CLIENT, SpanKind.PR
 # __dict__ and is freed with it.
 _STATE_KEY = "_retrace_state"
 BREADCRUMB_KEY = "_retrace_breadcrumb"  # Likewise, in an extracted SpanContext.
+# It injects in BlockingChannel.basic_publish, and again below that in Channel.basic_publish, which alone sends.
+_PIKA_SCOPE_PREFIX = "opentelemetry.instrumentation.pika."
+
+sampled_links = threading.local()  # Passes `links` from the sampler, which gets all of them, to on_start.
 
 
 class _Visit:
@@ -49,7 +53,18 @@ class _Visit:
 
 
 class _SpanState:
-    __slots__ = ("ancestor", "call_id", "is_covered", "is_open", "is_overwritten", "kind", "span_id", "visit")
+    __slots__ = (
+        "ancestor",
+        "call_id",
+        "initial_links",
+        "is_covered",
+        "is_open",
+        "is_overwritten",
+        "is_pika_publish",
+        "kind",
+        "span_id",
+        "visit",
+    )
 
     def __init__(self, visit: _Visit, kind: int, ancestor: "_SpanState | None") -> None:
         self.visit = visit
@@ -59,6 +74,8 @@ class _SpanState:
         self.is_open = True
         self.is_covered = False
         self.is_overwritten = False  # A descendant has overwritten the injection of call_id.
+        self.is_pika_publish = False
+        self.initial_links: Sequence[Link] = ()  # Before the SDK's limit, until the span ends.
 
     def __reduce__(self) -> tuple[type[None], tuple[()]]:
         return type(None), ()  # A pickled SpanContext is a remote one.
@@ -80,7 +97,7 @@ def _get_breadcrumb(context: SpanContext) -> str:
 
 
 def _overwrites_call(carrier: object, state: _SpanState) -> bool:
-    """Report whether an injection into `carrier` replaces the latest one of `state`, and so is the same request."""
+    """Report whether an injection into `carrier` replaces the latest one of `state`."""
     if not state.call_id or state.kind not in (CLIENT, PRODUCER):
         return False
     if not isinstance(carrier, Mapping):
@@ -121,7 +138,10 @@ class VisitProcessor(SpanProcessor):
             visit.open_count += 1
             if parent and parent_state and kind != INTERNAL:
                 self._acknowledge_local_producer(parent, parent_state)
-        context.__dict__[_STATE_KEY] = _SpanState(visit, kind, ancestor)
+        state = context.__dict__[_STATE_KEY] = _SpanState(visit, kind, ancestor)
+        state.initial_links = sampled_links.__dict__.pop("links", ())
+        if kind == PRODUCER and (scope := span.instrumentation_scope):
+            state.is_pika_publish = scope.name.startswith(_PIKA_SCOPE_PREFIX)
 
     def on_end(self, span: ReadableSpan) -> None:
         context = span.context
@@ -129,7 +149,10 @@ class VisitProcessor(SpanProcessor):
         if state is None or state.visit.lock is not self._lock:
             return
         visit = state.visit
-        for link in span.links:
+        links, initial_links, state.initial_links = span.links, state.initial_links, ()
+        if span.dropped_links:
+            links = list({id(link.context): link for link in (*initial_links, *links) if link}.values())
+        for link in links:
             self._record_link(link.context, state.kind)
         self._exporter.add_span(span)
         with self._lock:
@@ -169,10 +192,11 @@ class VisitProcessor(SpanProcessor):
 
     def _assign_call_id(self, state: _SpanState, carrier: object, token: str) -> str:
         state.is_covered = True
-        call_id = state.call_id if _overwrites_call(carrier, state) else ""
+        call_id = ""  # A further injection of one span may be a request to another server, also with the same carrier.
         if ancestor := state.ancestor:
             ancestor.is_covered = True
             can_overwrite = not state.call_id and ancestor.is_open and not ancestor.is_overwritten
+            is_same_publish = state.is_pika_publish and ancestor.is_pika_publish
             if can_overwrite and state.kind == ancestor.kind == CLIENT and _overwrites_call(carrier, ancestor):
                 ancestor.is_overwritten = True
                 if token and isinstance(carrier, Mapping):  # A callee of the earlier call must not stand for this one.
@@ -180,6 +204,8 @@ class VisitProcessor(SpanProcessor):
                     self._write_empty_visit(state.visit.trace_id, ancestor.span_id, SERVER, breadcrumb)
                 else:
                     call_id = ancestor.call_id
+            elif can_overwrite and is_same_publish and _overwrites_call(carrier, ancestor):
+                ancestor.is_overwritten, call_id = True, ancestor.call_id
         if not call_id:
             call_id = self._generate_id()
             state.visit.call_count += 1

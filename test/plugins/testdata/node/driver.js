@@ -28,9 +28,9 @@ const carriers = {
 };
 
 const operations = {
-  start({ span, kind, parent, headers, link, attributes }) {
+  start({ span, kind, parent, headers, link, links: linked = link ? [link] : [], attributes }) {
     const parentContext = getParent({ parent, headers });
-    const links = link ? [{ context: trace.getSpanContext(getParent(link)) }] : [];
+    const links = linked.map((message) => ({ context: trace.getSpanContext(getParent(message)) }));
     spans[span] = tracer.startSpan(span, { kind: kind - 1, attributes, links }, parentContext);
     const { traceId, spanId } = spans[span].spanContext();
     return { trace_id: traceId, span_id: spanId };

@@ -45,11 +45,11 @@ class CopyingPropagator(CompositePropagator):
 
 def start_span(command):
     parent = get_parent(command)
-    links = []
-    if link := command.get("link"):
-        links.append(Link(trace.get_current_span(get_parent(link)).get_span_context()))
+    linked = [command["link"]] if "link" in command else command.get("links", [])
+    links = [Link(trace.get_current_span(get_parent(link)).get_span_context()) for link in linked]
+    scoped = trace.get_tracer(command["scope"]) if "scope" in command else tracer
     name = command["span"]
-    spans[name] = tracer.start_span(name, parent, SpanKind(command["kind"] - 1), command.get("attributes"), links)
+    spans[name] = scoped.start_span(name, parent, SpanKind(command["kind"] - 1), command.get("attributes"), links)
     context = spans[name].get_span_context()
     return {"trace_id": f"{context.trace_id:032x}", "span_id": f"{context.span_id:016x}"}
 

@@ -96,7 +96,10 @@ final class Visit {
       return null;
     }
     span.isCovered = true;
-    String reusedId = span.isOverwrittenBy(previousHeaders, destination) ? span.callId : null;
+    // The service's own span may be injected for each server of a failover, into one carrier.
+    boolean isSameRequest =
+        span.isStockInstrumentation && span.isOverwrittenBy(previousHeaders, destination);
+    String reusedId = isSameRequest ? span.callId : null;
     SpanState ancestor = span.ancestor;
     if (ancestor != null) {
       ancestor.isCovered = true;

@@ -14,6 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 /** Groups spans into visits, and queues them for export. */
 final class VisitProcessor implements SpanProcessor {
   private static final long POLL_INTERVAL_NANOS = 10_000_000;
+  private static final String STOCK_SCOPE_PREFIX = "io.opentelemetry.";
 
   private final Exporter exporter;
 
@@ -41,6 +42,8 @@ final class VisitProcessor implements SpanProcessor {
     SpanState state = (SpanState) context.getTraceState();
     state.spanId = context.getSpanId();
     state.kind = span.getKind();
+    state.isStockInstrumentation =
+        span.getInstrumentationScopeInfo().getName().startsWith(STOCK_SCOPE_PREFIX);
     SpanContext parent = span.getParentSpanContext();
     SpanState parentState = SpanState.find(parent);
     if (parentState == null || !parentState.visit.addSpan(state, parentState)) {

@@ -29,10 +29,12 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       String op,
       String span,
       int kind,
+      String scope,
       String parent,
       Map<String, String> headers,
       Map<String, String> attributes,
       Command link,
+      List<Command> links,
       int count,
       String name) {}
 
@@ -165,12 +167,16 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
   }
 
   private Span startSpan(String name, SpanKind kind, Context parent, Command command) {
-    SpanBuilder builder = tracer.spanBuilder(name).setSpanKind(kind).setParent(parent);
+    Tracer scoped = command.scope == null ? tracer : GlobalOpenTelemetry.getTracer(command.scope);
+    SpanBuilder builder = scoped.spanBuilder(name).setSpanKind(kind).setParent(parent);
     if (command.attributes != null) {
       command.attributes.forEach(builder::setAttribute);
     }
     if (command.link != null) {
       builder.addLink(Span.fromContext(getParent(command.link)).getSpanContext());
+    }
+    for (Command link : command.links == null ? List.<Command>of() : command.links) {
+      builder.addLink(Span.fromContext(getParent(link)).getSpanContext());
     }
     return builder.startSpan();
   }
