@@ -147,6 +147,7 @@ func (p *pipeline) ingestRecords(records takeover.Records) {
 	}
 	if records.Watermark != nil {
 		p.RecordPluginProcess()
+		p.WithdrawSilence(&p.silences, records.Watermark.ProcessID, records.Watermark.Time)
 		if delay := p.watermarks.recordWatermark(now, *records.Watermark, p.requestBacklog.GetAge()); delay >= buffer.MinStall {
 			p.RecordBacklog(delay)
 		}

@@ -49,6 +49,7 @@ type pipeline struct {
 	mutex sync.Mutex
 	*buffer.Buffer
 	watermarks          watermarkTable
+	silences            buffer.Silences
 	redactor            *redaction.Redactor
 	hasClusterSettings  bool
 	services            []string
@@ -119,8 +120,8 @@ func (p *pipeline) checkExportsLocked(now time.Time, waitAge time.Duration) time
 	if delay > 0 {
 		p.watermarks.restartTimeouts(now)
 	}
-	if lag := p.watermarks.removeSilentProcesses(now); lag > 0 {
-		p.RecordLoss(lag, true)
+	for _, process := range p.watermarks.removeSilentProcesses(now) {
+		p.RecordSilence(&p.silences, process.ID, process.ClockAge, process.Lag)
 	}
 	delay = max(delay, p.watermarks.measureLag(now)-buffer.PluginExportWait)
 	p.SetExportDelay(delay)

@@ -73,15 +73,19 @@ func (table watermarkTable) restartTimeouts(now time.Time) {
 	}
 }
 
-// removeSilentProcesses returns the age of the oldest item that one of them may have lost, or zero.
-func (table watermarkTable) removeSilentProcesses(now time.Time) (lag time.Duration) {
+// removeSilentProcesses returns them. Each may have lost the items within its Lag.
+func (table watermarkTable) removeSilentProcesses(now time.Time) (removed []takeover.Process) {
 	for id, process := range table {
 		if now.Sub(process.silentSince) > watermarkTimeout {
-			lag = max(lag, now.Sub(process.completeUntil))
+			removed = append(removed, process.describeProcess(id, now))
 			delete(table, id)
 		}
 	}
-	return lag
+	return removed
+}
+
+func (process processWatermark) describeProcess(id uint64, now time.Time) takeover.Process {
+	return takeover.Process{ID: id, ClockAge: now.Sub(process.clockOrigin), Lag: now.Sub(process.completeUntil)}
 }
 
 // measureLag returns the age of the oldest item that a process may still hold.
@@ -94,7 +98,7 @@ func (table watermarkTable) measureLag(now time.Time) (lag time.Duration) {
 
 func (table watermarkTable) exportProcesses(now time.Time) (processes []takeover.Process) {
 	for id, process := range table {
-		processes = append(processes, takeover.Process{ID: id, ClockAge: now.Sub(process.clockOrigin), Lag: now.Sub(process.completeUntil)})
+		processes = append(processes, process.describeProcess(id, now))
 	}
 	return processes
 }

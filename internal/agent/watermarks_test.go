@@ -22,7 +22,7 @@ func TestLagFollowsTheBacklogOfAPluginProcess(t *testing.T) {
 	require.Zero(t, table.removeSilentProcesses(start.Add(30*time.Second)), "the timeout does not run while the agent is paused")
 	successor := importProcesses(start.Add(30*time.Second), table.exportProcesses(start.Add(30*time.Second)))
 	require.InDelta(t, 29*time.Second, successor.measureLag(start.Add(30*time.Second)), tolerance)
-	require.InDelta(t, 33*time.Second, table.removeSilentProcesses(start.Add(34*time.Second)), tolerance, "the process was killed")
+	require.InDelta(t, 33*time.Second, table.removeSilentProcesses(start.Add(34 * time.Second))[0].Lag, tolerance, "the process was killed")
 	require.Empty(t, table)
 
 	recordWatermark(40*time.Second, 2*time.Hour)

@@ -62,6 +62,12 @@ func (l *LossLog) Add(kind LossKind, start, end Time) {
 	mapped.Commit(&l.generation, l.generation+1)
 }
 
+// ReplaceIntervals sets the intervals to those of source. Like Add, it is atomic and changes the version.
+func (l *LossLog) ReplaceIntervals(source *LossLog) {
+	l.lists[(l.generation+1)%2] = source.lists[source.generation%2]
+	mapped.Commit(&l.generation, l.generation+1)
+}
+
 // mergeClosestIntervals closes the gap that is shortest in proportion to its age, so recent history stays precise.
 func mergeClosestIntervals(intervals []lossInterval, now Time) []lossInterval {
 	bestEarlier, bestLater, bestCost := 0, 0, 0.0
