@@ -137,9 +137,12 @@ func checkLinkToLocalProducer(t *testing.T, driver *driver, agent *mockAgent) {
 func checkRepeatedInjection(t *testing.T, driver *driver, agent *mockAgent) {
 	driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindProducer})
 	headers := driver.runCommand(t, command{Op: "inject", Span: "a"})
-	require.Equal(t, headers, driver.runCommand(t, command{Op: "inject", Span: "a", Headers: headers}))
+	actual := driver.runCommand(t, command{Op: "inject", Span: "a", Headers: headers})
 	driver.runCommand(t, command{Op: "end", Span: "a"})
-	require.Regexp(t, "^E .* root 4 1 1$", agent.takeRecords(t, 4).records[3])
+	records := agent.takeRecords(t, 4).records
+	headers["tracestate"] = strings.Replace(headers["tracestate"], strings.Fields(records[1])[2], strings.Fields(records[2])[2], 1)
+	require.Equal(t, headers, actual, "only the call ID changes")
+	require.Regexp(t, "^E .* root 4 1 2$", records[3])
 }
 
 func checkOutage(t *testing.T, driver *driver, agent *mockAgent) {
