@@ -14,9 +14,6 @@ import (
 // maxReuseWarnings bounds the warnings that name a span ID. One without an ID stands for the rest.
 const maxReuseWarnings = 1000
 
-// maxVariantCount bounds the comparisons for one span.
-const maxVariantCount = 64
-
 // idUse describes the distinct spans that have one ID.
 type idUse struct {
 	spanCount            int32
@@ -50,43 +47,21 @@ func (a *Assembler) findDuplicates(ctx context.Context) (warnings []client.Warni
 	if uses == nil {
 		return nil, nil
 	}
-	hasPlaceholder, err := a.compareSpans(ctx, uses, nil)
+	hasPlaceholder, err := a.compareSpans(ctx, uses)
 	if err == nil && hasPlaceholder && slices.ContainsFunc(slices.Collect(maps.Values(uses)), idUse.isReused) {
-		_, err = a.compareSpans(ctx, uses, redactedSpanSet{})
+		err = a.findVariants(ctx, uses, &redactionRule)
 	}
 	if err == nil && slices.ContainsFunc(slices.Collect(maps.Values(uses)), idUse.mayBeSuperseded) {
 		err = a.findSupersededSpans(ctx, uses)
 	}
 	if err == nil && slices.ContainsFunc(slices.Collect(maps.Values(uses)), idUse.isReused) {
-		err = a.findEnrichedSpans(ctx, uses)
+		err = a.findVariants(ctx, uses, &enrichmentRule)
 	}
 	return listReuseWarnings(uses), err
 }
 
-// redactedSpanSet holds the results of otlp.HashRedactableValues. A host redacts a span again for each pin of its trace,
-// so the copies differ if the redaction has changed in between.
-type redactedSpanSet map[uint64][][]uint64
-
-// addSpan returns false if the set has a span that differs from this one only in redacted values.
-func (set redactedSpanSet) addSpan(source *otlp.Source, span []byte) bool {
-	structure, values := otlp.HashRedactableValues(source, span)
-	for _, earlier := range set[structure] {
-		if slices.EqualFunc(earlier, values, func(a, b uint64) bool { return a == b || a == 0 || b == 0 }) {
-			return false
-		}
-	}
-	if len(set[structure]) < maxVariantCount {
-		set[structure] = append(set[structure], values)
-	}
-	return true
-}
-
-// compareSpans sets duplicateIndexes and the values of uses. With a nil redacted, only equal spans are duplicates.
-func (a *Assembler) compareSpans(ctx context.Context, uses map[uint64]idUse, redacted redactedSpanSet) (hasPlaceholder bool, err error) {
-	for id := range uses {
-		uses[id] = idUse{}
-	}
-	a.duplicateIndexes = nil
+// compareSpans sets the values of uses, and duplicateIndexes to the spans that equal an earlier one.
+func (a *Assembler) compareSpans(ctx context.Context, uses map[uint64]idUse) (hasPlaceholder bool, err error) {
 	isSeen := map[[2]uint64]bool{}
 	err = a.forEachStoredSpan(ctx, func(spanIndex int, _ *part, source *otlp.Source, span []byte) error {
 		id := a.scanSpanID(span)
@@ -96,7 +71,7 @@ func (a *Assembler) compareSpans(ctx context.Context, uses map[uint64]idUse, red
 		}
 		hasPlaceholder = hasPlaceholder || slices.ContainsFunc([][]byte{span, source.Resource, source.Scope}, otlp.ContainsPlaceholder)
 		// A span may arrive in several encodings: as protobuf and as JSON, or directly and through a Collector.
-		if key := [2]uint64{id, otlp.HashContent(source, span)}; isSeen[key] || redacted != nil && !redacted.addSpan(source, span) {
+		if key := [2]uint64{id, otlp.HashContent(source, span)}; isSeen[key] {
 			a.duplicateIndexes = append(a.duplicateIndexes, spanIndex)
 		} else {
 			isSeen[key] = true
