@@ -16,8 +16,8 @@ A model that tested the first fix on the real programs, and wrote none of the co
 - **Cause:** The registry archives a host 10 minutes after its expiry, and it then returned as a new host, whose buffer had replaced none. An election just after the return of
   any archived host also lost the absence, because the record did not say whether a former host had been checked.
 - **Fix:** A coordinator compares the announced incarnation with the archived one. The announcement carries the result, so the replicated state machine is unchanged.
-  A new leader adds an absence for each expired former host that is registered again and not marked `returned`.
+  A new leader adds an absence for each expired former host that is registered again and still marked `absent`.
 - **Test:** `TestArchivedHostThatReturnsWithANewBufferIsReincarnated`, `TestLostBufferIsListedAfterTheReturnOfAnArchivedHost`.
 - **Cost:** A new machine with the name of an expired host makes up to 10 minutes of traces `incomplete`, however long ago that expired. Draining or decommissioning the old one avoids it.
-  The record has the optional field `returned`. Not measured.
+  The record has the optional field `absent`. Not measured.
 - **Limit:** The registry archives 1,000 hosts, and a shard remembers 1,024 departures.

@@ -49,8 +49,8 @@ type recordedHost struct {
 	UnregisteredIncarnation uint64 `json:"unregistered,string,omitempty"`
 	// Position is Absence.Position.
 	Position uint64 `json:"position,omitempty"`
-	// HasReturned says that the tracker knew the name of a former host as registered again.
-	HasReturned bool `json:"returned,omitempty"`
+	// IsAbsent says that the name of a former host was not registered again. Earlier releases omit it, also after a return.
+	IsAbsent bool `json:"absent,omitempty"`
 }
 
 // history is what the tracker knows beyond the registered hosts.
@@ -94,7 +94,7 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 		if host != nil && entry.IsAwaited {
 			continue
 		}
-		if host != nil && !host.HasLeft && entry.IsFormer && entry.IsExpired && !entry.HasReturned {
+		if host != nil && !host.HasLeft && entry.IsAbsent && entry.IsExpired {
 			t.addAbsence(Absence{entry.Name, entry.LeftAt, now, entry.Position})
 		}
 		if host == nil || entry.IsFormer {
@@ -195,8 +195,8 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	}
 	for _, host := range slices.Concat(h.formerHosts, t.hosts) {
 		if host != nil && (!host.isAwaited || host.IsUnregistered) {
-			hasReturned := host.Index == 0 && t.byKey[host.Key] != nil
-			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0, host.isAwaited, 0, host.position, hasReturned}
+			isAbsent := t.byKey[host.Key] == nil
+			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0, host.isAwaited, 0, host.position, isAbsent}
 			if host.IsUnregistered {
 				entry.UnregisteredIncarnation = host.incarnation
 			}
