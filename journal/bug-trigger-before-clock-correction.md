@@ -20,6 +20,6 @@ That record followed the trigger by a tick and a commit, and a leader could fail
 
 - **Fix:** Each term starts with a record that has `uncorrected_since`, and the record of a correction precedes every command with the corrected time. A log is a prefix, so a later
   leader that has the trigger or the corrected time also has the record.
-- **Test:** The case "election before a tick" of `TestClockJumpMovesTheEndOfAPeriodAcrossElections`, and `TestRecordOfAClockJumpPrecedesEveryCommandWithTheCorrectedTime`.
+- **Test:** The case "election before a tick" of `TestClockJumpMovesTheEndOfAPeriodAcrossElections`, `TestRecordOfAClockJumpPrecedesEveryCommandWithTheCorrectedTime` and `TestCoverageRecordIsTheFirstCommandOfATerm`.
 - **Cost:** Up to two more records per election. If a leader fails within a second of its election, the next correction also lengthens the periods of that second. Not measured.
 - **Failed attempt:** The second fix tried and dropped such a record, because the changed schedules of `TestSimulationWithSharedKey` met [another bug](bug-shared-feed-key.md).
