@@ -75,7 +75,7 @@ func (t *Tracker) GetEdgeExceptions(start time.Duration, includeAwaited bool, de
 		if host == nil {
 			continue
 		}
-		list = host.appendExceptions(list, key.since, includeAwaited && host.getCursor().drainedUntil < t.GetCurrentTime())
+		list = host.appendExceptions(list, key.since, includeAwaited && t.isLagging(host))
 		if declarations != nil && host.HistoryStart >= key.since && host.HistoryStart != never && !host.mayHaveEdgeService(declarations) {
 			list[len(list)-1].To -= model.LateWindow // The exception for the history is the last one.
 		}
