@@ -127,3 +127,11 @@ func TestJavaConsumerAcknowledgesLinksAboveTheLimit(t *testing.T) {
 	}
 	require.Equal(t, messageCount, countAcknowledgements(t, javaAgentLoader, messageCount), testutil.KnownIssue)
 }
+
+// No OTLP exporter can encode that link, so the span is dropped, and its visit counts it.
+func TestNodeLinkWithAStringAsTraceStateDoesNotThrow(t *testing.T) {
+	t.Parallel()
+	agent := startMockAgent(t)
+	nodeLoader.startDriver(t, agent, "OTEL_TRACES_EXPORTER=none").runCommand(t, command{Op: "link_with_text_state"})
+	require.Regexp(t, "^E .* root 1 1 0$", agent.takeRecords(t, 2).records[1])
+}

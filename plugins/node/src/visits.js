@@ -69,7 +69,7 @@ function setSampledLinks(links) {
 
 /** @param {RemoteContext} context */
 function getBreadcrumb(context) {
-  const value = context[BREADCRUMB] ?? context.traceState?.get(TRACE_STATE_KEY);
+  const value = context[BREADCRUMB] ?? context.traceState?.get?.(TRACE_STATE_KEY);
   return value ? ` ${value}` : '';
 }
 

@@ -42,6 +42,7 @@ const operations = {
   end: ({ span }) => spans[span].end(),
   flush: () => trace.getTracerProvider().getDelegate().forceFlush(),
   link_without_context: () => tracer.startSpan('a', { links: [{ context: undefined }] }).end(),
+  link_with_text_state: () => tracer.startSpan('a', { links: [{ context: { traceId: 'ab'.repeat(16), spanId: 'cd'.repeat(8), traceState: 'a=b' } }] }).end(),
   replace_propagator() {
     propagation.disable();
     propagation.setGlobalPropagator(new (require('@opentelemetry/sdk-node').core.W3CTraceContextPropagator)());
