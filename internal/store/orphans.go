@@ -19,6 +19,13 @@ const maxLeaderClockSkew = time.Minute
 // EraseExpiredTraces erases what expired traces have left in packs and blobs that have not expired. No search finds such a
 // trace, so an operator cannot delete it. A Purge must follow. It fails unless this node leads.
 func (s *Shard) EraseExpiredTraces(ctx context.Context) error {
+	return s.eraseExpiredData(ctx, func(ctx context.Context) error {
+		return errors.Join(s.eraseExpiredPages(ctx), s.eraseExpiredStripes(ctx))
+	})
+}
+
+// eraseExpiredData calls erase once all earlier writes are sealed, unless no pack has expired.
+func (s *Shard) eraseExpiredData(ctx context.Context, erase func(context.Context) error) error {
 	s.purger.mutex.Lock()
 	defer s.purger.mutex.Unlock()
 	if s.getCatalog().StartPosition == 0 {
@@ -26,7 +33,7 @@ func (s *Shard) EraseExpiredTraces(ctx context.Context) error {
 	}
 	err := s.sealEarlierWrites(ctx, s.group.GetLeadingTerm())
 	if err == nil {
-		err = errors.Join(s.eraseExpiredPages(ctx), s.eraseExpiredStripes(ctx))
+		err = erase(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("erase expired traces of shard %s: %w", s.label, err)

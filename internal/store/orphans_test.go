@@ -72,3 +72,29 @@ func TestPurgeFindsNoPagesInAPackThatHasExpired(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, pages)
 }
+
+func TestScheduledPurgeErasesTheExpiredOriginalOfADeletedCopy(t *testing.T) {
+	t.Parallel()
+	config := oneParity
+	config.DisableCompression = true
+	cluster := startCluster(t, config, useSmallBlobs)
+	shard, generator := cluster.getLeaderShard(), newTraceGenerator(largeBlockBytes)
+	first := generateOldTraces(generator, 2)
+	deleted, kept := first[:1], first[1:]
+	cluster.storeSegments(1, deleted...)
+	expiredPosition := shard.getCatalog().EndPosition
+	shard.allocator.closePack(cluster.term, shard.getCatalog().Open) // The blob continues in the next pack.
+	cluster.addPendingTrigger(deleted)
+	cluster.storeSegments(1, kept...)
+	require.NoError(t, shard.sealEarlierWrites(t.Context(), cluster.term))
+	cluster.storeSegments(1, generator.generateNextRevision(deleted[0].Header))
+	cluster.commit(catalog.EncodeExpire(expiredPosition))
+	require.NoError(t, shard.Delete(t.Context(), listTraceIDs(deleted)))
+	require.NotEmpty(t, shard.getCatalog().ClosedBlobs)
+
+	require.NoError(t, shard.purgeIfDue(time.Now().Add(2*purgeDelay)))
+	testutil.WaitUntil(t, "no file holds the deleted spans", func() bool {
+		return !bytes.Contains(lifecycleFixture{}.readStoredBytes(cluster), deleted[0].Data[0].Blocks[:16])
+	})
+	cluster.requireLookup(first, kept)
+}

@@ -362,9 +362,11 @@ func (s *Shard) purgeIfDue(now time.Time) error {
 	if !isRequested && !slices.ContainsFunc(s.getCatalog().Tombstones, isDue) {
 		return nil
 	}
-	if _, err := s.Purge(s.ctx); err != nil {
-		s.purger.isRequested.CompareAndSwap(false, isRequested)
-		return err
+	// A blob can outlive the first page of a trace that was copied, and no page then locates that span data.
+	expiredErr := s.eraseExpiredData(s.ctx, s.eraseExpiredStripes)
+	if _, err := s.Purge(s.ctx); err != nil || expiredErr != nil {
+		s.purger.isRequested.CompareAndSwap(false, isRequested || expiredErr != nil)
+		return errors.Join(expiredErr, err)
 	}
 	return s.propose(s.ctx, catalog.EncodeExpireTombstones(expiredBefore))
 }
