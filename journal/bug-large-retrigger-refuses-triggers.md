@@ -6,6 +6,7 @@
 - **Fix:** None. The manual states the refusal.
 - **Failed attempt:** One segment of a node at a time copied up to a sixth of the limit. A model that tested it triggered 18 traces of 19 MB in 12 shards at once, and the coordinators exceeded the limit.
   Holding the permit until the write ended still peaked at 168 MB, and with a garbage collection after each copy at 153 MB. It was undone, because an explicit refusal is the lesser fault. That case now peaks at 104 MB.
+  With the node's permit for large copies and streamed pages in place, a sixth was tried again: 18 such traces peaked at 171 MB in one run, so it was not kept.
 - **Test:** `TestRepeatedTriggerCopiesATraceUpToASixteenthOfTheMemoryLimit` checks the bound.
 - **Cost:** The bound is now a sixteenth for a trace in one uncompressed frame too, which had an eighth.
 - **Remains:** With no bound, a trace with 26 MB of payload peaked at 142 MB and one with 34 MB at 176 MB, so each leader in turn could be killed.

@@ -21,6 +21,8 @@ const (
 	// maxLoadedBytes is the memory from which the engine gets the spans of a trace one revision at a time.
 	maxLoadedBytes = 16 << 20
 	lookupTimeout  = 30 * time.Second
+	// slowLookupTimeout applies to a trace whose own lookup has exceeded lookupTimeout.
+	slowLookupTimeout = 30 * time.Minute
 )
 
 // loader reads stored revisions for the engine. Its reads are linearizable, because the engine releases the pins of
@@ -29,6 +31,15 @@ type loader struct {
 	options  *Options
 	inbox    *inbox
 	withData bool
+	// Tests replace these functions.
+	waitForReadIndex func(context.Context) error
+	lookUp           func(context.Context, []traversal.Load) error
+
+	chunkLength int
+	timeout     time.Duration
+	// slowLoader takes the traces that exceed timeout, so that their retries delay no other trace. It has none itself.
+	slowLoader *loader
+
 	wake     wait.Signal
 	errorLog rate.Sometimes
 
@@ -37,7 +48,19 @@ type loader struct {
 }
 
 func newLoader(options *Options, events *inbox, withData bool) *loader {
-	return &loader{options: options, inbox: events, withData: withData, wake: wait.NewSignal(), errorLog: rate.Sometimes{Interval: errorLogInterval}}
+	create := func(chunkLength int, timeout time.Duration, slowLoader *loader) *loader {
+		l := &loader{
+			options: options, inbox: events, withData: withData, chunkLength: chunkLength, timeout: timeout, slowLoader: slowLoader,
+			wake: wait.NewSignal(), errorLog: rate.Sometimes{Interval: errorLogInterval},
+		}
+		l.waitForReadIndex, l.lookUp = options.Group.WaitForReadIndex, l.loadChunk
+		return l
+	}
+	chunkLength := maxManifestsPerLookup
+	if withData {
+		chunkLength = maxTracesPerLookup
+	}
+	return create(chunkLength, lookupTimeout, create(1, slowLookupTimeout, nil))
 }
 
 func (l *loader) queueLoads(loads ...traversal.Load) {
@@ -48,19 +71,20 @@ func (l *loader) queueLoads(loads ...traversal.Load) {
 }
 
 func (l *loader) run(ctx context.Context) {
-	limiter := rate.NewLimiter(rate.Every(minSegmentInterval), segmentBurst)
-	chunkLength := maxManifestsPerLookup
-	if l.withData {
-		chunkLength = maxTracesPerLookup
+	if l.slowLoader != nil {
+		var goroutines sync.WaitGroup
+		defer goroutines.Wait()
+		goroutines.Go(func() { l.slowLoader.run(ctx) })
 	}
+	limiter := rate.NewLimiter(rate.Every(minSegmentInterval), segmentBurst)
 	for wait.ForChannel(ctx, l.wake) && limiter.Wait(ctx) == nil {
 		l.mutex.Lock()
 		loads := l.queued
 		l.queued = nil
 		l.mutex.Unlock()
 		failed := loads
-		if l.options.Group.WaitForReadIndex(ctx) == nil {
-			failed = l.loadInChunks(ctx, loads, chunkLength)
+		if l.waitForReadIndex(ctx) == nil {
+			failed = l.loadInChunks(ctx, loads, l.chunkLength)
 		}
 		if len(failed) > 0 && wait.Sleep(ctx, retryInterval) {
 			l.queueLoads(failed...)
@@ -71,12 +95,20 @@ func (l *loader) run(ctx context.Context) {
 // loadInChunks repeats a failed chunk trace by trace, so that one unreadable trace holds up no other.
 func (l *loader) loadInChunks(ctx context.Context, loads []traversal.Load, chunkLength int) (failed []traversal.Load) {
 	for chunk := range slices.Chunk(loads, chunkLength) {
-		switch err := l.loadChunk(ctx, chunk); {
+		lookupCtx, cancel := context.WithTimeout(ctx, l.timeout)
+		err := l.lookUp(lookupCtx, chunk)
+		isTimedOut := lookupCtx.Err() != nil
+		cancel()
+		switch {
 		case err == nil || ctx.Err() != nil:
 		case len(chunk) > 1:
 			failed = append(failed, l.loadInChunks(ctx, chunk, 1)...)
 		default:
-			failed = append(failed, chunk...)
+			if isTimedOut && l.slowLoader != nil {
+				l.slowLoader.queueLoads(chunk...)
+			} else {
+				failed = append(failed, chunk...)
+			}
 			l.errorLog.Do(func() {
 				l.options.Logger.Warn("trace lookup failed; retrying", "trace_id", chunk[0].TraceID, "error", err)
 			})
@@ -86,8 +118,6 @@ func (l *loader) loadInChunks(ctx context.Context, loads []traversal.Load, chunk
 }
 
 func (l *loader) loadChunk(ctx context.Context, loads []traversal.Load) error {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
 	ids := make([]model.TraceID, len(loads))
 	for index, load := range loads {
 		ids[index] = load.TraceID
