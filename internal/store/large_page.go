@@ -68,28 +68,42 @@ func countWorkingBytes(locations []index.Location) (byteCount int64) {
 	return byteCount
 }
 
-// addPages adds to budget the memory for the pages of one trace.
-func (s *Shard) addPages(ctx context.Context, budget *lookupBudget, state *catalog.Catalog, id model.TraceID, locations []index.Location) error {
-	var whole lookupBudget
-	for _, location := range locations {
-		whole.addFrame(int64(location.Length))
-	}
-	workingBytes := countWorkingBytes(locations)
-	if budget.reserve == nil || len(locations) < minMeasuredPageCount || whole.totalBytes <= max(maxUnreservedPageBytes, 2*workingBytes) {
-		budget.totalBytes += whole.totalBytes
-		return nil
+// addPages adds to budget the memory for the pages of one trace. It returns those to read, which may omit replaced ones.
+func (s *Shard) addPages(ctx context.Context, budget *lookupBudget, state *catalog.Catalog, id model.TraceID, locations []index.Location) ([]index.Location, error) {
+	frameBytes, workingBytes := countFrameBytes(locations), countWorkingBytes(locations)
+	if budget.reserve == nil || len(locations) < minMeasuredPageCount || frameBytes <= max(maxUnreservedPageBytes, 2*workingBytes) {
+		budget.totalBytes += frameBytes
+		return locations, nil
 	}
 	budget.totalBytes += workingBytes
 	if err := budget.reserveAbove(maxUnreservedPageBytes); err != nil {
-		return err
+		return nil, err
 	}
 	reader := traceReader{packs: s.backend.NewReader(), state: state}
 	defer reader.packs.Close()
 	trace, err := reader.readTrace(ctx, id, locations)
-	if trace.droppedTermBytes == 0 {
-		budget.totalBytes += whole.totalBytes - workingBytes
-	} else { // A page that keeps its terms also keeps its frame.
-		budget.totalBytes += min(whole.totalBytes-workingBytes, 2*(reader.decodedBytes-trace.droppedTermBytes))
+	locations = skipLocationsBelow(locations, trace.getReplacingPosition())
+	keptBytes := max(countFrameBytes(locations)-workingBytes, 0)
+	if trace.droppedTermBytes > 0 { // A page that keeps its terms also keeps its frame.
+		keptBytes = min(keptBytes, 2*(reader.decodedBytes-trace.droppedTermBytes))
 	}
-	return err
+	budget.totalBytes += keptBytes
+	return locations, err
+}
+
+// countFrameBytes returns the memory for all of locations with their span data, apart from payloads.
+func countFrameBytes(locations []index.Location) int64 {
+	var budget lookupBudget
+	for _, location := range locations {
+		budget.addFrame(int64(location.Length))
+	}
+	return budget.totalBytes
+}
+
+// skipLocationsBelow returns the suffix of locations from position on.
+func skipLocationsBelow(locations []index.Location, position int64) []index.Location {
+	for len(locations) > 0 && locations[0].Position < position {
+		locations = locations[1:]
+	}
+	return locations
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,10 +71,11 @@ func (s *Shard) LookupWithin(ctx context.Context, ids []model.TraceID, reserve f
 
 func (s *Shard) readTracesWithin(
 	ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location, reserve func(int64) error,
-) ([]tracePages, error) {
+) (_ []tracePages, err error) {
 	budget := lookupBudget{reserve: reserve, isLimited: len(ids) > 1}
+	locations = slices.Clone(locations)
 	for rank, pages := range locations {
-		if err := s.addPages(ctx, &budget, state, ids[rank], pages); err != nil {
+		if locations[rank], err = s.addPages(ctx, &budget, state, ids[rank], pages); err != nil {
 			return nil, err
 		}
 	}
@@ -101,9 +103,7 @@ func (s *Shard) readTracesFrom(
 	err = s.readIndexed(ctx, func(current *catalog.Catalog) error {
 		locations, err := s.index.FindPages(current, ids)
 		for rank := range locations {
-			for len(locations[rank]) > 0 && locations[rank][0].Position < startPosition {
-				locations[rank] = locations[rank][1:]
-			}
+			locations[rank] = skipLocationsBelow(locations[rank], startPosition)
 		}
 		if state = current; err == nil {
 			traces, err = s.readTracesWithin(ctx, state, ids, locations, reserve)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
@@ -34,4 +35,21 @@ func TestSizeLimitOfACopyOmitsReplacedPages(t *testing.T) {
 	require.Zero(t, cluster.builder.GetEncoded().Commit.RetainedPack, "the trace is copied")
 	cluster.expireOldPacks()
 	require.ElementsMatch(t, []string{string(first.Data[0].Blocks), "b", "c"}, listSpanNames(cluster.readRevisions(historyTraceID)))
+}
+
+func TestReadDoesNotReserveReplacedPages(t *testing.T) {
+	t.Parallel()
+	const copyCount = 30
+	cluster, first := startClusterWithLargeTrace(t, 0)
+	shard, stored := cluster.getLeaderShard(), []model.Revision{first}
+	for range copyCount {
+		next := cluster.buildRevision(historyTraceID, stored, "b", "", true)
+		var builder segment.Builder
+		builder.AddPage(&segment.Page{Revision: next, Earlier: stored})
+		require.NoError(t, shard.commitImport(cluster.term, &builder, catalog.PackID{}))
+		stored = append(stored, next)
+	}
+	traces, err := shard.LookupUpTo(t.Context(), []model.TraceID{historyTraceID}, 6*carriedDataBytes)
+	require.NoError(t, err)
+	require.Equal(t, listSpanNames(stored), listSpanNames(traces[0]))
 }
