@@ -208,12 +208,21 @@ func (s *OverwrittenSet) Add(key model.FeedKey, fragment Fragment) {
 // storedKeyMask turns a key into that of the entry for its stored summaries, so that Find does not take them for a loss.
 const storedKeyMask = 0xff
 
-// AddStored records that the ring is about to evict a summary that a final release has covered.
+// Stored summaries fill at most storedEpochCount epochs in neededHistory, which is the late window before and after a trigger.
+const (
+	storedEpochCount = liveEpochCount / 8
+	neededHistory    = 2 * model.LateWindow
+)
+
+// AddStored records that the ring is about to evict a summary that a final release has covered. It does nothing while the set
+// fills so fast that the entry would shorten the history of watched traces.
 func (s *OverwrittenSet) AddStored(key model.FeedKey, lastArrivedAt summary.Time) {
-	s.Add(key^storedKeyMask, Fragment{LastArrivedAt: lastArrivedAt})
+	if summary.Time(s.header.arrivalBounds[uint8(s.header.epoch-storedEpochCount)]).GetAge(lastArrivedAt) >= neededHistory {
+		s.Add(key^storedKeyMask, Fragment{LastArrivedAt: lastArrivedAt})
+	}
 }
 
-// ContainsStored reports whether AddStored was given key since GetForgottenTime.
+// ContainsStored reports whether AddStored has recorded key since GetForgottenTime.
 func (s *OverwrittenSet) ContainsStored(key model.FeedKey) bool {
 	entry, _ := s.findEntry(key ^ storedKeyMask)
 	return entry != nil
