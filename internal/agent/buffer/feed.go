@@ -115,7 +115,10 @@ func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 		}
 		return isTriggered
 	})
-	b.pinMatches(&model.FeedHeader{Shard: ack.Shard, From: ack.To, To: ack.To}, send)
+	b.pinMatches(&model.FeedHeader{Shard: ack.Shard, From: ack.To, To: ack.To}, func(report *model.Report) {
+		b.pins.TrackArrivalReport(report.TraceID)
+		send(report)
+	})
 	ack.Matches = b.pins.AppendUnreported(ack.Matches, int(ack.Shard))
 
 	if b.pins.TakeReplayRequest() {

@@ -71,6 +71,7 @@ func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
 // Pin handles a PinRequest. The report is valid until the next call of any method. If the trace is too large to copy
 // in one call, the report has TriggerIndex zero, so it proves nothing, and FlushReports later sends the answer.
 func (t *Table) Pin(request *model.PinRequest) *model.Report {
+	delete(t.unrequested, request.TraceID)
 	x, index := &t.current, t.openFirmPin(request.TraceID)
 	if x.isMatchOnly {
 		x.isMatchOnly, x.modified = false, true
@@ -115,6 +116,7 @@ func (t *Table) Release(release *model.Release) {
 	if index == 0 || !t.loadPin(index) || x.pinID != release.PinID {
 		return
 	}
+	delete(t.unrequested, release.TraceID)
 	t.refreshPin(index)
 	if release.Final && x.triggerIndex <= release.TriggerIndex {
 		if x.version <= release.Version && !t.getSlot(index).hasAny(slotStale) {

@@ -155,7 +155,7 @@ func (t *Table) Recover(mayBeRestored bool) error {
 				t.markRetained(pinned)
 			}
 		}
-		if pinned.setFlags(slotReminded, t.current.firm); t.current.firm && t.current.triggerIndex == 0 {
+		if pinned.setFlags(slotReminded, t.current.firm); t.current.firm && (t.current.triggerIndex == 0 || t.current.isMatchOnly) {
 			t.trackUnrequested(t.current.traceID, 0)
 		}
 		t.enqueueSlot(index, slotStale|slotPartial) // Its unread records may be of any age.

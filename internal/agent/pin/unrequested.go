@@ -21,6 +21,9 @@ func (t *Table) trackUnrequested(id model.TraceID, at summary.Time) {
 	}
 }
 
+// TrackArrivalReport says that a report of an arrival was sent without a request. Only an answer shows that a leader has it.
+func (t *Table) TrackArrivalReport(id model.TraceID) { t.trackUnrequested(id, t.Clock.Now) }
+
 // ListUnrequested returns the watched traces with records that no leader has requested or released within minAge. A loss of the
 // buffer would leave no other evidence of those records. It must be called periodically.
 func (t *Table) ListUnrequested(minAge time.Duration) (ids []model.TraceID) {
@@ -36,10 +39,11 @@ func (t *Table) ListUnrequested(minAge time.Duration) (ids []model.TraceID) {
 	return ids
 }
 
-// isUnrequested compares only fingerprints, so that it reads no state record from the spill file.
+// isUnrequested compares only fingerprints, so that it reads no state record from the spill file. Pin and Release remove an entry
+// themselves, because PinMatch also sets slotRequested.
 func (t *Table) isUnrequested(id model.TraceID) bool {
 	for index := range t.iterateSlots(id.Fingerprint()) {
-		if pinned := t.getSlot(index); pinned.hasAny(slotFirm) && !pinned.hasAny(slotRequested) {
+		if t.getSlot(index).hasAny(slotFirm) {
 			return true
 		}
 	}
