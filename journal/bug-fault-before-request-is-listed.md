@@ -17,4 +17,13 @@ may have waited 6 s in its exporter, and one that reaches a new buffer may have 
 | 94248305 | The first leader failed before its first record, so the next one assumed that the registry had forgotten hosts. | A shard younger than the late window has forgotten none. |
 | 710014357 | The oracle ended a slow host's fault before its last delayed message had arrived. | The fault includes that delay. |
 
+## Why the dating stays
+
+Take a stock span that arrives 3 s after another host's fault, with a timestamp of that moment. In one run it has just ended. In a second, its clock is 5 s ahead, its exporter
+has held it for 5 s, and its callee was lost in the fault. An OTLP request has no time of sending, so Retrace receives the same input in both, and `complete` is wrong in the second.
+A span that may have been retried has the same two runs, with minutes for seconds.
+
+That argument does not cover the Go library, whose queued records have an unknown age after the loss of a buffer. It shares the agent's monotonic clock, and could date each visit with it.
+That needs a new version of the queue's records, and was not built.
+
 **Open.** No fix of the dating was built. test/knownissues has an expected failure.

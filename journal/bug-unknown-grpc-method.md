@@ -8,5 +8,8 @@
 - **Cost:** One allocation for each RPC; not measured.
 - **Remains:** Unwrapped `otelgrpc` still does not end the span.
 
-**Open.** No fix of that was attempted: the fault is in `otelgrpc`. The library sees only that the stream's context ends, as it also does
+Two other signals were considered by reading. The server's list of methods is in the span's context, but only under an unexported key of grpc-go. A finalizer could end
+a span that nothing refers to, but an idle process collects garbage only every 2 minutes, long after the status is due.
+
+**Open.** No fix of that was built: the fault is in `otelgrpc`. The library sees only that the stream's context ends, as it also does
 when a client cancels a running handler, so ending the span then would cut real spans short. test/knownissues has an expected failure.
