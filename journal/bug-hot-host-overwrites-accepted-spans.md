@@ -4,5 +4,5 @@
 - **Symptom:** Up to 690 traces in a run, in overload or after the kill of a coordinator. It did not recur in four runs at f6c4e16.
 - **Cause:** In overload, the delay that admission permits can exceed the history. After a kill it is not established.
 - **Fix:** None of its own. Since the fix of D7, a 202 follows the storage of the spans.
-- **Overload:** Reproduced with half a second of history, also at f6c4e16; see [the cause and a failed attempt](overload-short-history.md). test/knownissues has an expected failure.
+- **Overload:** Reproduced with half a second of history, also at f6c4e16; see [the cause and three failed attempts](overload-short-history.md). test/knownissues has an expected failure.
 - **Not reproduced** in seven earlier [scaled-down runs](incident-runs-after-fixes.md) with 0.3 to 2.6 s of history, five of them with a leader killed in the storm. One was `retrace-sim run scenarios/slow-hot-host.yaml --node-cpus 0-4 --set triggers.1.rate_per_s=6000`, which once reported it as `lost_after_acceptance`. No large fleet was run.

@@ -18,7 +18,7 @@ The machine was shared, so these counts do not compare the versions.
 The profiles show no quadratic or repeated step in the agent. A coordinator now loads each trace's history before its first write, and keeps the trace's records until then and assesses them again.
 `HandleLoaded` took a tenth of its CPU time, and its share of garbage collection rose. The load keeps a known loss from being forgotten, so it stays.
 
-## A failed attempt
+## Failed attempts
 
 The pacer's delay was multiplied by up to 2, or up to 4, where the hosts' mean history is below 8 s, and the burst allowance ended at half the target delay.
 
@@ -30,6 +30,19 @@ The pacer's delay was multiplied by up to 2, or up to 4, where the hosts' mean h
 
 Seven of the eight large runs were invalid, on a machine that waited long for its hypervisor. Every one lost spans, so neither factor was kept.
 
+Two more ran in the scaled-down case on an idle machine, 12 times with the change and 12 times without. Neither lowered the loss, and the second refused up to 7% of the rare name.
+
+| Change | Traces with an `evicted` span: median (range) | Without it |
+|---|---|---|
+| A window on the triggers that the hosts have not answered, of 0.3 of their history at the cleared rate | 219 (5 to 877) | 192 (3 to 871) |
+| With under 2 s of history, an agent refuses a trigger that it cannot pin provisionally | 49 (5 to 1,152) | 56 (5 to 1,024) |
+
+## The part that is no overload
+
+With the same buffers, 80,000 requests/s and only 1,300 triggers/s, nothing was refused and the pin p99 was about 50 ms. Each of six runs still had 13 to 17 traces with an `evicted` span.
+Requests last up to 1.5 s and the history was 0.4 s, so those spans were probably overwritten before their trigger. No admission can prevent that, and the expected failure in test/knownissues
+counts such traces too. None of the runs of this section and the last table reported `lost_after_acceptance`.
+
 ## Not tried
 
-Limit how fast the admitted rate may rise while the history is short, or refuse a trigger that its own host could not pin provisionally.
+While its history is short and its feed is late, an agent could delay eviction, so that input waits in the services. That needs the feed to say up to which admission time it is complete.
