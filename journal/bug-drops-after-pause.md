@@ -26,7 +26,7 @@ exports, as they always do for the Go library. That overwrites nothing, because 
 
 **What remains.** The reserve of a 64 MB buffer holds about two of these exports. Further ones wait until every waiting trigger is pinned, and the one loss above was 0.4 s after the pause.
 An exporter with a full queue also drops whatever ends before its first export. Neither loss can be avoided in the agent without overwriting spans of waiting triggers. An exporter that drops its oldest
-spans would confine the loss to the pause, which was not tried. The run at 120,000/s was not repeated. test/knownissues has an expected failure.
+spans would confine the loss to the pause, which was not tried. The run at 120,000/s was not repeated. The case `drops_after_pause` of test/knownissues passed in its one run with the fixes, so it shows the remainder only now and then.
 
 ## Pins after the drain
 
