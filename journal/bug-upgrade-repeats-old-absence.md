@@ -7,3 +7,6 @@ A model that tested the fix of [W20](bug-expired-host-returns-with-loss.md) on t
 - **Fix:** The record marks the opposite, `absent`, so an earlier release's record adds no absence.
 - **Test:** `TestRecordOfAnEarlierReleaseAddsNoAbsenceForAHostThatReturnedLongAgo`.
 - **Cost:** An archived host that returns between the earlier release's last record and the first election of this one is not checked, as in the earlier release.
+
+The same model noted by reading that a later departure under that name restored the mark on the old entry. Only the latest entry has it now
+(`TestReturnDuringAnElectionAddsAnAbsenceOnlyIfTheLastDepartureWasAnExpiry`).

@@ -49,7 +49,7 @@ type recordedHost struct {
 	UnregisteredIncarnation uint64 `json:"unregistered,string,omitempty"`
 	// Position is Absence.Position.
 	Position uint64 `json:"position,omitempty"`
-	// IsAbsent says that the name of a former host was not registered again. Earlier releases omit it, also after a return.
+	// IsAbsent says that the name of an expired former host was not registered again. Earlier releases omit it, also after a return.
 	IsAbsent bool `json:"absent,omitempty"`
 }
 
@@ -94,7 +94,7 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 		if host != nil && entry.IsAwaited {
 			continue
 		}
-		if host != nil && !host.HasLeft && entry.IsAbsent && entry.IsExpired {
+		if host != nil && !host.HasLeft && entry.IsAbsent {
 			t.addAbsence(Absence{entry.Name, entry.LeftAt, now, entry.Position})
 		}
 		if host == nil || entry.IsFormer {
@@ -195,7 +195,7 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	}
 	for _, host := range slices.Concat(h.formerHosts, t.hosts) {
 		if host != nil && (!host.isAwaited || host.IsUnregistered) {
-			isAbsent := t.byKey[host.Key] == nil
+			isAbsent := host.Index == 0 && host.IsExpired && t.FindKnownHost(host.Key) == host
 			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0, host.isAwaited, 0, host.position, isAbsent}
 			if host.IsUnregistered {
 				entry.UnregisteredIncarnation = host.incarnation
