@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -33,9 +34,13 @@ type retentionClock struct {
 // clockReading is the time of a peer, and the local monotonic time of the request for it.
 type clockReading struct{ peerTime, requestedAt time.Time }
 
+func (r clockReading) estimateTime(localTime time.Time) time.Time {
+	return r.peerTime.Add(localTime.Sub(r.requestedAt))
+}
+
 // majorityTime bounds the latest time that the clocks of a majority of the voters have reached. The bounds differ only if a
 // voter is silent. For earliest, its clock is behind all others. For latest, it has advanced normally since its last answer, or
-// is ahead of all others if it has never answered.
+// is ahead of all others if no running voter has a reading of it.
 type majorityTime struct{ earliest, latest time.Time }
 
 // fetchMajorityTime returns zero times if no majority answers. now is the clock of this node, which must be a voter.
@@ -43,7 +48,12 @@ func (s *Shard) fetchMajorityTime(now time.Time) majorityTime {
 	voters := slices.DeleteFunc(s.peers.ListPeers(), func(replica Replica) bool { return !replica.Voter })
 	requestedAt := time.Now()
 	answers := peer.QueryAll[time.Time](s.ctx, peer.PollTimeout, s.peers, voters, "/time", struct{}{})
-	estimated := append(s.clock.updateReadings(voters, answers, requestedAt), now)
+	estimated := s.clock.updateReadings(voters, answers, requestedAt)
+	if len(estimated) < len(voters) && len(answers) > 0 {
+		s.fetchClockReadings(slices.Collect(maps.Keys(answers)))
+		estimated = s.clock.updateReadings(voters, answers, requestedAt)
+	}
+	estimated = append(estimated, now)
 	answered := slices.AppendSeq([]time.Time{now}, maps.Values(answers))
 	voterCount := len(voters) + 1
 	majority := voterCount/2 + 1
@@ -55,7 +65,33 @@ func (s *Shard) fetchMajorityTime(now time.Time) majorityTime {
 	return majorityTime{earliest: answered[len(answered)-majority], latest: estimated[voterCount-majority]}
 }
 
-// updateReadings records answers, and returns the time at requestedAt of each of voters that has ever answered.
+// fetchClockReadings adds the readings that only peers have. They do not depend on the wall clocks of those peers.
+func (s *Shard) fetchClockReadings(peers []Replica) {
+	requestedAt := time.Now()
+	answers := peer.QueryAll[map[string]time.Time](s.ctx, peer.PollTimeout, s.peers, peers, "/clock-readings", struct{}{})
+	s.clock.mutex.Lock()
+	defer s.clock.mutex.Unlock()
+	for _, times := range answers {
+		for name, peerTime := range times {
+			if _, found := s.clock.readings[name]; !found {
+				s.clock.readings[name] = clockReading{peerTime, requestedAt}
+			}
+		}
+	}
+}
+
+// serveClockReadings returns the estimated current time of each other voter, by its name.
+func (s *Shard) serveClockReadings(context.Context, struct{}) (map[string]time.Time, error) {
+	s.clock.mutex.Lock()
+	defer s.clock.mutex.Unlock()
+	times := make(map[string]time.Time, len(s.clock.readings))
+	for name, reading := range s.clock.readings {
+		times[name] = reading.estimateTime(time.Now())
+	}
+	return times, nil
+}
+
+// updateReadings records answers, and returns the time at requestedAt of each of voters that has a reading.
 func (c *retentionClock) updateReadings(voters []Replica, answers map[Replica]time.Time, requestedAt time.Time) (times []time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -66,7 +102,7 @@ func (c *retentionClock) updateReadings(voters []Replica, answers map[Replica]ti
 			reading, found = clockReading{peerTime, requestedAt}, true
 		}
 		if found {
-			readings[voter.Name], times = reading, append(times, reading.peerTime.Add(requestedAt.Sub(reading.requestedAt)))
+			readings[voter.Name], times = reading, append(times, reading.estimateTime(requestedAt))
 		}
 	}
 	c.readings = readings

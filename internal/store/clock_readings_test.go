@@ -26,3 +26,39 @@ func TestOneFastClockIsNotTheTimeOfTheMajorityWhileAVoterIsDown(t *testing.T) {
 	})
 	require.WithinDuration(t, time.Now(), actual.latest, time.Hour)
 }
+
+func TestNewProcessTakesTheClockOfASilentVoterFromAPeer(t *testing.T) {
+	t.Parallel()
+	const clockError = 24 * time.Hour
+	cluster := startHistoryCluster(t, new(int64))
+	hasCorrectTime := func(replica *testReplica) bool {
+		return time.Until(replica.shard.fetchMajorityTime(time.Now().Add(clockError)).latest).Abs() < time.Hour
+	}
+	testutil.WaitUntil(t, "every voter has answered the leader", func() bool { return hasCorrectTime(cluster.replicas[0]) })
+	cluster.replicas[2].stop()
+	cluster.replicas[1].stop()
+	cluster.replicas[1].start()
+	testutil.WaitUntil(t, "the fast clock is outvoted", func() bool { return hasCorrectTime(cluster.replicas[1]) })
+}
+
+// The control starts the third voter too.
+func TestFastClockAfterARestartOfAllVoters(t *testing.T) {
+	runningCount := 2
+	if isControl := testutil.StartKnownIssue(t); isControl {
+		runningCount = 3
+	}
+	cluster := startHistoryCluster(t, new(int64))
+	for _, replica := range cluster.replicas {
+		replica.stop()
+	}
+	for _, replica := range cluster.replicas[:runningCount] {
+		replica.start()
+	}
+	shard := cluster.replicas[0].shard
+	var latest time.Time
+	testutil.WaitUntil(t, "the running voters answer", func() bool {
+		latest = shard.fetchMajorityTime(time.Now().Add(24 * time.Hour)).latest
+		return !latest.IsZero() && (runningCount == 2 || shard.clock.hasAllReadings.Load())
+	})
+	require.WithinDuration(t, time.Now(), latest, time.Hour, testutil.KnownIssue)
+}
