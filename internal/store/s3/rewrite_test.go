@@ -95,9 +95,17 @@ func TestUploadOfAFormerLeaderDoesNotKeepErasedSpans(t *testing.T) {
 	require.Zero(t, leader.rechecks[id].delay, "an inspection that finds nothing schedules no other")
 
 	t.Run("delayed_upload", func(t *testing.T) {
-		if isControl := testutil.StartKnownIssue(t); !isControl { // The upload arrives between two inspections.
-			require.NoError(t, former.Write(t.Context(), encoded))
+		isControl := testutil.StartKnownIssue(t)
+		_ = former.Write(t.Context(), encoded) // A fix may make the service refuse these uploads.
+		leader.RequestRecheck()
+		require.NoError(t, erasePages())
+		require.NoError(t, leader.RemoveOldVersions(t.Context()))
+		require.False(t, hasSecret(), "after the purge")
+		if !isControl { // The control's upload arrives before the first inspection after the purge, and this one after it.
+			passTime(10 * time.Minute)
 		}
+		_ = former.Write(t.Context(), encoded)
+		passTime(2 * time.Second)
 		require.False(t, hasSecret(), testutil.KnownIssue)
 	})
 }
