@@ -36,6 +36,24 @@ def check_full_tracestate():
         return check_whole_trace_is_complete(trigger_and_wait(cluster, cluster.agents[0], trace_id), 7)
 
 
+def check_restart_after_message():
+    """An unrelated agent restarts 1 s after a library request with a message. The control has a call instead."""
+    with start_cluster(3) as cluster:
+        services = [cluster.start_client_service(index) for index in range(3)]
+        for service in services:
+            cluster.run_request(service, {})
+        time.sleep(7)
+        trace_id = cluster.run_request(services[0], {"calls" if IS_CONTROL else "consumers": [{"url": services[1]["url"]}]})
+        cluster.wait_for_acceptance(cluster.agents[0], trace_id)
+        if IS_CONTROL:
+            cluster.wait_for_finished_trace(trace_id)
+        else:
+            time.sleep(1)
+        cluster.restart_agent(cluster.agents[2])
+        trace = cluster.wait_for_finished_trace(trace_id)
+        return check_whole_trace_is_complete(trace, len(cluster.list_recorded_spans(trace_id)))
+
+
 def check_nested_call_with_alias():
     """A stock client span names its callee by host, and its lower layer by IP address. The control uses the host."""
     with start_cluster(2) as cluster:
