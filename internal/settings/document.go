@@ -107,12 +107,15 @@ type jsonWriter struct {
 	newlineCount int
 }
 
-func (w *jsonWriter) writeNode(node *yaml.Node) error {
+// stringRuleKeys are the keys of a rule whose values are arbitrary strings.
+var stringRuleKeys = []string{"name", "service", "operation", "key", "equals", "matches"}
+
+func (w *jsonWriter) writeNode(node *yaml.Node, isString bool) error {
 	for ; w.newlineCount < node.Line-1; w.newlineCount++ {
 		w.WriteString("\n ")
 	}
 	if node = resolveAlias(node); node.Kind == yaml.ScalarNode {
-		return w.writeScalar(node)
+		return w.writeScalar(node, isString)
 	}
 	brackets, children := "[]", node.Content
 	if node.Kind == yaml.MappingNode {
@@ -120,12 +123,13 @@ func (w *jsonWriter) writeNode(node *yaml.Node) error {
 	}
 	w.WriteByte(brackets[0])
 	for index, child := range children {
-		if node.Kind == yaml.MappingNode && index%2 == 1 {
+		isMappingValue := node.Kind == yaml.MappingNode && index%2 == 1
+		if isMappingValue {
 			w.WriteString(": ")
 		} else if index > 0 {
 			w.WriteString(", ")
 		}
-		if err := w.writeNode(child); err != nil {
+		if err := w.writeNode(child, isMappingValue && slices.Contains(stringRuleKeys, children[index-1].Value)); err != nil {
 			return err
 		}
 	}
@@ -153,13 +157,14 @@ func expandMergeKeys(mapping *yaml.Node) (entries []*yaml.Node) {
 	return entries
 }
 
-// writeScalar keeps the text of 1.10 and of 05, because a string field of a rule takes a plain scalar as written.
-func (w *jsonWriter) writeScalar(node *yaml.Node) error {
+// writeScalar keeps the text of 1.10, 2027_01 and True if isString, because a string field of a rule takes a plain scalar as written.
+func (w *jsonWriter) writeScalar(node *yaml.Node, isString bool) error {
 	var value any = node.Value
 	isNumber := node.ShortTag() == "!!int" || node.ShortTag() == "!!float"
-	if isNumber && json.Valid([]byte(node.Value)) {
-		value = json.Number(node.Value)
-	} else if isNumber && strings.ContainsAny(node.Value, "._") || node.ShortTag() == "!!bool" || node.ShortTag() == nullTag {
+	isTyped := isNumber || node.ShortTag() == "!!bool"
+	if isTyped && json.Valid([]byte(node.Value)) {
+		value = json.RawMessage(node.Value)
+	} else if isTyped && !isString || node.ShortTag() == nullTag {
 		if err := node.Decode(&value); err != nil {
 			return err
 		}

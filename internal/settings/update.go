@@ -40,6 +40,9 @@ func ParseUpdate(text []byte, validators Validators) (Update, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := yamlfile.CheckLists(text, isListOfLines); err != nil {
+		return nil, err
+	}
 	update, parsers := Update{}, fieldParsers{"changes": func(*yaml.Node) error { return nil }}
 	for key, parse := range map[string]func(*yaml.Node) (any, error){
 		clusterIDKey:            func(node *yaml.Node) (any, error) { return node.Value, nil },
@@ -61,6 +64,13 @@ func ParseUpdate(text []byte, validators Validators) (Update, error) {
 		}
 	}
 	return update, parsers.parseMapping(root)
+}
+
+// isListOfLines reports whether a setting holds lists whose elements a space does not separate.
+func isListOfLines(key string, value *yaml.Node) bool {
+	key = strings.ReplaceAll(key, "-", "_")
+	return key == "redaction" || key == "edge_services" || key == "external_destinations" ||
+		key == "indexed_attributes" && resolveAlias(value).Kind == yaml.SequenceNode
 }
 
 func parseRevision(node *yaml.Node) (any, error) {
@@ -155,7 +165,7 @@ func (v Validators) parseRules(node *yaml.Node) (any, error) {
 		return nil, newNodeError(node, "expected a list of rules")
 	}
 	var writer jsonWriter
-	if err := writer.writeNode(node); err != nil {
+	if err := writer.writeNode(node, false); err != nil {
 		return nil, err
 	}
 	return json.RawMessage(writer.Bytes()), v.ValidateRuleFile(formatRuleFile(writer.Bytes()))

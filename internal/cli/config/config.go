@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -104,7 +103,7 @@ func applyYAML(flags *pflag.FlagSet, content []byte) error {
 	if err != nil {
 		return err
 	}
-	lineByName := map[string]int{}
+	lineByName, listKeys := map[string]int{}, map[string]bool{}
 	for ; len(entries) > 0; entries = entries[2:] {
 		key, name := entries[0], strings.ReplaceAll(entries[0].Value, "_", "-")
 		flag := flags.Lookup(name)
@@ -114,13 +113,14 @@ func applyYAML(flags *pflag.FlagSet, content []byte) error {
 		case lineByName[name] != 0:
 			return fmt.Errorf("line %d: %s is already set on line %d", key.Line, name, lineByName[name])
 		case !flag.Changed:
+			_, listKeys[key.Value] = flag.Value.(pflag.SliceValue)
 			if err := setFlag(flag, entries[1]); err != nil {
 				return fmt.Errorf("line %d: %s: %w", key.Line, name, err)
 			}
 		}
 		lineByName[name] = key.Line
 	}
-	return nil
+	return yamlfile.CheckLists(content, func(key string, _ *yaml.Node) bool { return listKeys[key] })
 }
 
 // parseMapping returns alternating keys and values. An empty document has none.
@@ -135,9 +135,6 @@ func parseMapping(content []byte) (entries []*yaml.Node, err error) {
 	return root.Content, nil
 }
 
-// foldedLinesPattern finds a space that does not follow a comma.
-var foldedLinesPattern = regexp.MustCompile(`[^,\s] +\S`)
-
 func setFlag(flag *pflag.Flag, value *yaml.Node) error {
 	value = cmp.Or(value.Alias, value)
 	nodes, expected := []*yaml.Node{value}, "a value of type "+flag.Value.Type()
@@ -150,9 +147,6 @@ func setFlag(flag *pflag.Flag, value *yaml.Node) error {
 		// YAML reads the unquoted value !text as an empty one with a custom tag.
 		if node = cmp.Or(node.Alias, node); node.Kind != yaml.ScalarNode || node.ShortTag() == "!!null" || !strings.HasPrefix(node.ShortTag(), "!!") {
 			return errors.New("expected " + expected)
-		}
-		if isList && node.Style == yaml.FoldedStyle && foldedLinesPattern.MatchString(node.Value) {
-			return errors.New(`a ">" block joins its lines with spaces: use "|" or a list`)
 		}
 		values = append(values, node.Value)
 	}

@@ -43,17 +43,23 @@ func NewDecoder(text []byte) *yaml.Decoder {
 
 // Parse returns the root of the only non-empty document of text, or nil if there is none. The result has no duplicate
 // key and no alias cycle.
-func Parse(text []byte) (root *yaml.Node, err error) {
+func Parse(text []byte) (*yaml.Node, error) {
 	if len(text) > MaxBytes {
 		return nil, fmt.Errorf("the file exceeds %d bytes", MaxBytes)
 	}
+	root, err := parseOnlyDocument(text)
+	if root == nil {
+		return nil, err
+	}
+	return root, checkNode(root, 0, new(MaxBytes))
+}
+
+func parseOnlyDocument(text []byte) (root *yaml.Node, err error) {
 	for decoder := NewDecoder(text); ; {
 		var document yaml.Node
 		switch err := decoder.Decode(&document); {
-		case errors.Is(err, io.EOF) && root == nil:
-			return nil, nil
 		case errors.Is(err, io.EOF):
-			return root, checkNode(root, 0, new(MaxBytes))
+			return root, nil
 		case err != nil:
 			return nil, fmt.Errorf("%w (%s)", err, suggestCause(text))
 		case document.Content[0].ShortTag() == "!!null":
