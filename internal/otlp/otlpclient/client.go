@@ -5,15 +5,18 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
+	"golang.org/x/net/http/httpguts"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -41,8 +44,13 @@ func New(endpoint string, headers []string) (*Client, error) {
 	client := &Client{headers: metadata.MD{}}
 	for index, header := range headers {
 		name, value, found := strings.Cut(header, "=")
-		if !found {
-			return nil, fmt.Errorf("header %d does not have the form NAME=VALUE", index+1)
+		// The errors quote nothing, because any part of a malformed header may be a credential.
+		name, value = strings.TrimSpace(name), strings.TrimSpace(value)
+		if !found || !httpguts.ValidHeaderFieldName(name) {
+			return nil, fmt.Errorf("header %d does not have the form NAME=VALUE, with no colon or space in NAME", index+1)
+		}
+		if !httpguts.ValidHeaderFieldValue(value) {
+			return nil, fmt.Errorf("the value of header %d contains a control character", index+1)
 		}
 		client.headers.Append(name, value)
 	}
@@ -69,7 +77,14 @@ func New(endpoint string, headers []string) (*Client, error) {
 		client.connections, err = newConnectionPool(target.Host, security)
 		return client, err
 	}
-	return nil, fmt.Errorf("endpoint %q is not a URL with scheme http, https, grpc or grpcs", endpoint)
+	return nil, fmt.Errorf("endpoint %q is not a URL with scheme http, https, grpc or grpcs", removeCredentials(endpoint))
+}
+
+// credentialsPattern matches the user information and the query of a URL, also of a malformed one.
+var credentialsPattern = regexp.MustCompile(`(?s)^(\w+://)?[^?]*@|\?.*`)
+
+func removeCredentials(endpoint string) string {
+	return credentialsPattern.ReplaceAllString(endpoint, "$1")
 }
 
 // Send makes one attempt to deliver an ExportTraceServiceRequest. It returns the count of spans that a partial
@@ -99,6 +114,9 @@ func (client *Client) sendHTTP(ctx context.Context, body []byte) ([]byte, error)
 	request.Header.Set("Content-Type", "application/x-protobuf")
 	response, err := client.httpClient.Do(request)
 	if err != nil {
+		if failure, isURLError := errors.AsType[*url.Error](err); isURLError { // The status and the log show the error.
+			failure.URL = removeCredentials(failure.URL)
+		}
 		return nil, err
 	}
 	defer response.Body.Close()

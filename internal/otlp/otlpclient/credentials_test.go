@@ -1,0 +1,31 @@
+package otlpclient
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestErrorsOmitCredentials(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer server.Close()
+	for _, header := range []string{"Authorization: Basic secret==", "Authorization: secret", "=secret", "name=secret\x00"} {
+		_, err := New(server.URL, []string{header})
+		require.ErrorContains(t, err, "header 1")
+		require.NotContains(t, err.Error(), "secret")
+	}
+	for _, endpoint := range []string{"htps://secret:secret@host/?key=secret", "user:secret@host"} {
+		_, err := New(endpoint, nil)
+		require.ErrorContains(t, err, "host")
+		require.NotContains(t, err.Error(), "secret")
+	}
+	client, err := New(strings.Replace(server.URL, "//", "//secret@", 1)+"?key=secret@secret", []string{"name = value"})
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.Send(t.Context(), nil)
+	require.ErrorContains(t, err, server.URL+"/v1/traces")
+	require.NotContains(t, err.Error(), "secret")
+}
