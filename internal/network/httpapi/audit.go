@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"time"
 )
@@ -39,13 +41,13 @@ func newAuditRecord(request *http.Request) *auditRecord {
 func SetAuditObject(request *http.Request, object string) {
 	if record, found := request.Context().Value(auditRecordKey{}).(*auditRecord); found {
 		if record.object = object; record.startLogger != nil {
-			record.writeLine(record.startLogger)
+			_ = record.writeLine(record.startLogger) // The first start line has recorded the request.
 		}
 	}
 }
 
 // writeLine calls the handler directly, so that --log-level cannot suppress the line.
-func (r *auditRecord) writeLine(logger *slog.Logger) {
+func (r *auditRecord) writeLine(logger *slog.Logger) error {
 	line := slog.NewRecord(time.Now(), slog.LevelInfo, AuditMessage, 0)
 	line.Add("endpoint", r.endpoint, "name", r.tokenName, "client", r.client)
 	if r.status == 0 {
@@ -57,30 +59,45 @@ func (r *auditRecord) writeLine(logger *slog.Logger) {
 		line.Add("forwarded_for", r.forwardedFor)
 	}
 	line.Add("object", r.object)
-	_ = logger.Handler().Handle(context.Background(), line) // There is no other log in which to report a failure.
+	if err := logger.Handler().Handle(context.Background(), line); err != nil {
+		return fmt.Errorf("this node cannot write its audit log to standard error: %w", err)
+	}
+	return nil
 }
 
-// statusRecorder writes the audit line before the first byte of a response.
+// statusRecorder writes the audit line before the first byte of a response. If the log then has no line for the request, it
+// replaces the response with 503.
 type statusRecorder struct {
 	http.ResponseWriter
-	record *auditRecord
-	logger *slog.Logger
+	record        *auditRecord
+	logger        *slog.Logger
+	initialHeader http.Header
+	refusal       error // Not nil once the response has been replaced.
 }
 
 func (r *statusRecorder) recordStatus(status int) {
-	if r.record.status == 0 {
-		r.record.status = status
-		r.record.writeLine(r.logger)
+	if r.record.status != 0 {
+		return
+	}
+	r.record.status = status
+	if err := r.record.writeLine(r.logger); err != nil && r.record.startLogger == nil {
+		r.refusal = err
+		clear(r.Header())
+		maps.Copy(r.Header(), r.initialHeader)
+		WriteError(r.ResponseWriter, http.StatusServiceUnavailable, CodeUnavailable, err.Error())
 	}
 }
 
 func (r *statusRecorder) WriteHeader(status int) {
-	r.recordStatus(status)
-	r.ResponseWriter.WriteHeader(status)
+	if r.recordStatus(status); r.refusal == nil {
+		r.ResponseWriter.WriteHeader(status)
+	}
 }
 
 func (r *statusRecorder) Write(data []byte) (int, error) {
-	r.recordStatus(http.StatusOK)
+	if r.recordStatus(http.StatusOK); r.refusal != nil {
+		return 0, r.refusal
+	}
 	return r.ResponseWriter.Write(data)
 }
 
@@ -90,9 +107,21 @@ func (r *statusRecorder) Unwrap() http.ResponseWriter { return r.ResponseWriter 
 func (guard *Guard) serveAudited(scope Scope, handler http.Handler, writer http.ResponseWriter, request *http.Request, record *auditRecord) {
 	if scope == ScopeAdmin && request.Method != http.MethodGet && request.Method != http.MethodHead {
 		record.startLogger = guard.getLogger()
-		record.writeLine(record.startLogger)
+		if err := record.writeLine(record.startLogger); err != nil {
+			WriteError(writer, http.StatusServiceUnavailable, CodeUnavailable, err.Error())
+			return
+		}
 	}
-	recorder := &statusRecorder{writer, record, guard.getLogger()}
+	recorder := &statusRecorder{ResponseWriter: writer, record: record, logger: guard.getLogger(), initialHeader: writer.Header().Clone()}
+	defer func() {
+		if recorder.refusal == nil {
+			return
+		}
+		// A streaming handler aborts after a failed write, which would discard the buffered 503.
+		if value := recover(); value != nil && value != any(http.ErrAbortHandler) {
+			panic(value)
+		}
+	}()
 	defer recorder.recordStatus(http.StatusOK) // For an empty response, and for an aborted one, which panics.
 	handler.ServeHTTP(recorder, request.WithContext(context.WithValue(request.Context(), auditRecordKey{}, record)))
 }

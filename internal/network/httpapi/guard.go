@@ -91,7 +91,7 @@ func (guard *Guard) authorizeRecord(scope Scope, authorization string, record *a
 		if record.status = http.StatusForbidden; errors.Is(err, ErrUnauthenticated) {
 			record.status = http.StatusUnauthorized
 		}
-		record.writeLine(guard.getLogger())
+		_ = record.writeLine(guard.getLogger()) // The request is rejected in either case.
 	}
 	return err
 }
