@@ -10,6 +10,11 @@ groups:
         expr: max by (shard) (retrace_store_lost_bytes) > 0 or min by (shard) (min_over_time(retrace_store_missing_bytes[5m])) > 0
         labels: {severity: critical}
         annotations: {summary: "No replica of shard {{ $labels.shard }} has a valid copy of some segments."}
+      - alert: RetraceTracesUnreadable
+        expr: max by (shard) (retrace_store_unreadable_bytes) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Traces of shard {{ $labels.shard }} have too few intact fragments. Start all coordinators, and run `retrace status`."}
       - alert: RetraceStorageFull
         expr: retrace_store_full == 1
         for: 1m
@@ -73,6 +78,11 @@ groups:
         expr: min_over_time(retrace_store_missing_bytes[30m]) > 100e6
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has lacked segments of shard {{ $labels.shard }} for 30 minutes."}
+      - alert: RetraceFragmentsDegraded
+        expr: max by (shard) (retrace_store_degraded_bytes) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Shard {{ $labels.shard }} has had absent, damaged or unverified fragments for 30 minutes. Run `retrace status`."}
       - alert: RetraceSegmentsCorrupt
         expr: increase(retrace_store_corrupt_bytes_total[1h]) > 0
         labels: {severity: warning}
@@ -81,7 +91,7 @@ groups:
         expr: retrace_coordinator_connected_hosts / retrace_coordinator_hosts < 0.98
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Over 2% of the registered hosts are not connected to {{ $labels.instance }}."}
+        annotations: {summary: "Over 2% of the registered hosts are not connected to {{ $labels.instance }}. Run `retrace admin decommission` for a host that is gone."}
       - alert: RetraceHistoryShort
         expr: retrace_agent_history_seconds < 10 and retrace_agent_ring_wrapped == 1
         for: 5m

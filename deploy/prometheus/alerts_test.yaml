@@ -72,3 +72,21 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "The export of a has failed for 5 minutes, so stored traces do not expire. Run `retrace status`."}
+  - interval: 1m
+    input_series:
+      - {series: 'retrace_store_degraded_bytes{instance="leader",shard="0"}', values: 100x40}
+      - {series: 'retrace_store_degraded_bytes{instance="follower",shard="0"}', values: 0x40}
+      - {series: 'retrace_store_degraded_bytes{instance="leader",shard="1"}', values: 0x20 100x20}
+      - {series: 'retrace_store_unreadable_bytes{instance="leader",shard="0"}', values: 100x40}
+      - {series: 'retrace_store_unreadable_bytes{instance="leader",shard="1"}', values: 0x40}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: RetraceTracesUnreadable
+        exp_alerts:
+          - exp_labels: {shard: "0", severity: critical}
+            exp_annotations: {summary: "Traces of shard 0 have too few intact fragments. Start all coordinators, and run `retrace status`."}
+      - eval_time: 40m
+        alertname: RetraceFragmentsDegraded
+        exp_alerts:
+          - exp_labels: {shard: "0", severity: warning}
+            exp_annotations: {summary: "Shard 0 has had absent, damaged or unverified fragments for 30 minutes. Run `retrace status`."}

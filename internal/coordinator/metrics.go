@@ -9,7 +9,7 @@ func (n *Node) registerFleetMetrics(factory promauto.Factory) {
 	addGauge := func(name, help string, getValue func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
-	addGauge("retrace_coordinator_hosts", "Hosts that belong to the fleet.", n.countFleetHosts)
+	addGauge("retrace_coordinator_hosts", "Hosts that belong to the fleet, or have expired and are not decommissioned.", n.countFleetHosts)
 	addGauge("retrace_coordinator_connected_hosts", "Hosts whose agent this node hears, directly or through a gateway.",
 		func() float64 { return float64(len(n.hub.ListResponsiveHosts())) })
 	addGauge("retrace_coordinator_links", "Other coordinators to which this node has a link.",
@@ -27,8 +27,8 @@ func (n *Node) registerFleetMetrics(factory promauto.Factory) {
 }
 
 func (n *Node) countFleetHosts() (count float64) {
-	for _, host := range n.hub.ListHosts() {
-		if departedAt, _ := host.GetDeparture(); departedAt.IsZero() {
+	for _, host := range n.describeHosts() {
+		if !host.Left || host.Expired {
 			count++
 		}
 	}

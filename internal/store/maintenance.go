@@ -122,6 +122,7 @@ func (s *Shard) updateGauges() {
 	}
 	gauges.storedBytes.WithLabelValues(s.label).Set(float64(state.GetSize()))
 	gauges.degradedBytes.WithLabelValues(s.label).Set(float64(s.blobs.CountDegradedBytes()))
+	gauges.unreadableBytes.WithLabelValues(s.label).Set(float64(s.blobs.CountUnreadableBytes()))
 	gauges.missingBytes.WithLabelValues(s.label).Set(float64(s.backend.CountMissingBytes(state)))
 	gauges.lostBytes.WithLabelValues(s.label).Set(float64(lostBytes))
 	gauges.full.WithLabelValues(s.label).Set(float64(full))

@@ -11,7 +11,7 @@ type metrics struct {
 	stripeBytes, repeatedStripes, degradedReads              prometheus.Counter
 	writableNodes                                            prometheus.Gauge
 	// These have the label "shard".
-	storedBytes, missingBytes, degradedBytes, lostBytes, unexportedBytes, full *prometheus.GaugeVec
+	storedBytes, missingBytes, degradedBytes, unreadableBytes, lostBytes, unexportedBytes, full *prometheus.GaugeVec
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -36,6 +36,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		repeatedStripes: newCounter("repeated_stripes_total", "Writes of span data that were abandoned because a node was slow or failed."),
 		degradedReads:   newCounter("degraded_reads_total", "Attempts to reconstruct the span data of a revision from parity."),
 		degradedBytes:   newShardGauge("degraded_bytes", "Bytes of fragments that are unreachable, damaged or yet to be added, on the shard's leader."),
+		unreadableBytes: newShardGauge("unreadable_bytes", "Bytes of span data with too few reachable and intact fragments, on the shard's leader."),
 		storedBytes:     newShardGauge("stored_bytes", "Bytes of the shard's traces, without redundancy."),
 		missingBytes:    newShardGauge("missing_bytes", "Segment bytes that this replica has yet to fetch."),
 		lostBytes:       newShardGauge("lost_bytes", "Bytes of segments that an operator has declared lost."),
@@ -45,7 +46,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) deleteShard(label string) {
-	for _, gauge := range []*prometheus.GaugeVec{m.storedBytes, m.missingBytes, m.degradedBytes, m.lostBytes, m.unexportedBytes, m.full} {
+	for _, gauge := range []*prometheus.GaugeVec{m.storedBytes, m.missingBytes, m.degradedBytes, m.unreadableBytes, m.lostBytes, m.unexportedBytes, m.full} {
 		gauge.DeleteLabelValues(label)
 	}
 }

@@ -88,12 +88,35 @@ func (s *Shard) confirmsFragments(name string, incarnation uint64) bool {
 // CountDegradedBytes returns the size of the fragments that the leader's last audit did not find intact, or that a blob still needs.
 func (s *Shard) CountDegradedBytes() int64 { return s.degradedBytes.Load() }
 
+// CountUnreadableBytes returns the data bytes of the blobs that the leader's last audit could not reconstruct from intact fragments.
+func (s *Shard) CountUnreadableBytes() int64 { return s.unreadableBytes.Load() }
+
+// measureUnreadableBytes counts a whole blob if it has too few intact fragments, although some of its traces may be readable.
+func (s *Shard) measureUnreadableBytes(taken *inventory, blob catalog.Blob) int64 {
+	sources := taken.selectSources(blob)
+	if taken.countIntactFragments(&sources) < blob.DataCount {
+		return blob.Extents.CountBytes() * int64(blob.DataCount)
+	}
+	result, _ := s.verifier.findResult(&sources)
+	return result.corruptBytes
+}
+
+func (i *inventory) countIntactFragments(blob *catalog.Blob) (count int) {
+	for index := range blob.Fragments {
+		if i.isIntact(blob, index) {
+			count++
+		}
+	}
+	return count
+}
+
 // Audit compares the files of all nodes with the catalog, if this node leads and an audit is due. It deletes what the
 // catalog rules out, and rebuilds fragments that are damaged or in the wrong place.
 func (s *Shard) Audit(ctx context.Context) error {
 	term, state := s.GetLeadingTerm(), s.GetCatalog()
 	if term == 0 {
 		s.degradedBytes.Store(0)
+		s.unreadableBytes.Store(0)
 		return nil
 	}
 	s.maintenanceMutex.Lock()
@@ -154,10 +177,11 @@ func (s *Shard) removeUncommitted(ctx context.Context, taken *inventory) (failur
 // repairBlobs rebuilds blobs for at most maxRepairRoundTime, and returns the nodes that answered and lacked a fragment.
 func (s *Shard) repairBlobs(ctx context.Context, taken *inventory) (damagedNodes map[string]bool, firstFailure error) {
 	var repairs []func() error
-	var degradedBytes int64
+	var degradedBytes, unreadableBytes int64
 	damagedNodes = make(map[string]bool)
 	for _, blob := range taken.state.ListBlobs() {
 		previousDegradedBytes := degradedBytes
+		unreadableBytes += s.measureUnreadableBytes(taken, blob)
 		for index, stored := range blob.Fragments {
 			if !taken.isIntact(&blob, index) {
 				damagedNodes[stored.Node], degradedBytes = taken.hasAnswered(stored.Node), degradedBytes+blob.Extents.CountBytes()
@@ -176,6 +200,7 @@ func (s *Shard) repairBlobs(ctx context.Context, taken *inventory) (damagedNodes
 		}
 	}
 	s.degradedBytes.Store(degradedBytes)
+	s.unreadableBytes.Store(unreadableBytes)
 	// A random order keeps blobs that cannot be repaired from using up every round.
 	startTime := time.Now()
 	for _, index := range rand.Perm(len(repairs)) {

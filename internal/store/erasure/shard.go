@@ -49,6 +49,7 @@ type Shard struct {
 	// verifiedIncarnations maps the name of a node to the incarnation in which all its fragments were intact.
 	verifiedIncarnations sync.Map
 	degradedBytes        atomic.Int64
+	unreadableBytes      atomic.Int64
 	verifier             verifier
 
 	// maintenanceMutex serializes audits and rebuilds, and guards the fields after it.

@@ -37,13 +37,7 @@ func (i *inventory) listSuccessors() map[catalog.BlobID][]successor {
 // selectSources returns blob, with successors in place of its fragments if too few of those are intact. It then prefers a successor to an
 // intact fragment, because files from before and after a purge do not decode together. The result is only for reading.
 func (i *inventory) selectSources(blob catalog.Blob) catalog.Blob {
-	intactCount := 0
-	for index := range blob.Fragments {
-		if i.isIntact(&blob, index) {
-			intactCount++
-		}
-	}
-	if intactCount >= blob.DataCount {
+	if i.countIntactFragments(&blob) >= blob.DataCount {
 		return blob
 	}
 	blob.Fragments = slices.Clone(blob.Fragments)
