@@ -43,6 +43,9 @@ func (config *Config) Union(other Config) Config {
 // maxPatternCount and pattern.MaxSize keep a Redactor within the memory of the smallest agent.
 const maxPatternCount = 256
 
+// delimitedPattern matches an expression that was pasted with delimiters, which RE2 would take for literal text.
+var delimitedPattern = regexp.MustCompile(`^“[^”]*”$|^‘[^’]*’$|^/.+/(?:g|gi|ig|gm|gim)$`)
+
 // Validate checks the size before it compiles anything. New has no size limit, so that an agent never leaves out a
 // redaction that the cluster has already stored.
 func (config *Config) Validate() error {
@@ -51,6 +54,9 @@ func (config *Config) Validate() error {
 		return fmt.Errorf("there are %d redaction patterns, expected at most %d", len(expressions), maxPatternCount)
 	}
 	for _, expression := range expressions {
+		if delimitedPattern.MatchString(expression) {
+			return fmt.Errorf("--redact-pattern %#.200q has typographic quotes or /.../g around it: remove them, or write the last character in brackets", expression)
+		}
 		size, err := pattern.MeasureSize(expression)
 		if err != nil {
 			return fmt.Errorf("--redact-pattern %#.200q is invalid: %w", expression, err)

@@ -1,6 +1,9 @@
 package rules
 
 import (
+	"strconv"
+	"strings"
+
 	"github.com/zeebo/xxh3"
 	"go.yaml.in/yaml/v3"
 
@@ -75,6 +78,20 @@ func (view *spanView) compileAttributeMatch(match *AttributeMatch) condition {
 		return func() bool { return view.getFirstAttribute(keyIndex) != nil }
 	}
 	expression, _ := pattern.Compile(match.Matches) // Rule.validate has compiled it.
+	var canonicalText string
+	if match.Equals != nil {
+		canonicalText = canonicalizeScalar(*match.Equals)
+	}
+	isEqual := func(scalar otlp.Value, text []byte) bool {
+		if string(text) == *match.Equals {
+			return true
+		}
+		if string(text) != canonicalText {
+			return false
+		}
+		_, isString := scalar.GetString()
+		return !isString
+	}
 	matches := func(scalar otlp.Value) bool {
 		if testsNumber {
 			number, ok := parseNumber(scalar)
@@ -86,9 +103,25 @@ func (view *spanView) compileAttributeMatch(match *AttributeMatch) condition {
 			return true
 		}
 		text, ok := view.getText(scalar)
-		return ok && (match.Equals == nil || string(text) == *match.Equals) && (match.Matches == "" || expression.Match(text))
+		return ok && (match.Equals == nil || isEqual(scalar, text)) && (match.Matches == "" || expression.Match(text))
 	}
 	return func() bool { return view.findScalar(keyIndex, matches) != nil }
+}
+
+// canonicalizeScalar returns the text form of the boolean or decimal number that text spells, such as true for True and 1000 for
+// 1_000, or else text.
+func canonicalizeScalar(text string) string {
+	if strings.EqualFold(text, "true") || strings.EqualFold(text, "false") {
+		return strings.ToLower(text)
+	}
+	digits := strings.ReplaceAll(text, "_", "")
+	if integer, err := strconv.ParseInt(digits, 10, 64); err == nil {
+		return strconv.FormatInt(integer, 10)
+	}
+	if number, err := strconv.ParseFloat(digits, 64); err == nil {
+		return strconv.FormatFloat(number, 'f', -1, 64)
+	}
+	return text
 }
 
 func (view *spanView) compileRareAttribute(rare *RareAttribute) condition {

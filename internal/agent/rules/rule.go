@@ -93,6 +93,7 @@ func (rule *Rule) validate(isStored bool) (path, problem string) {
 		{isOutside(rule.TraceIDRatio, 0, 1), "trace_id_ratio", "must be from 0 to 1"},
 		{attribute != nil && attribute.Key == "", "attribute.key", "is required"},
 		{attribute != nil && strings.HasSuffix(attribute.Matches, "\n"), "attribute.matches", `ends with a line break: use "|-" or quotes`},
+		{attribute != nil && !isStored && strings.Contains(attribute.Matches, "\b"), "attribute.matches", `contains a backspace: write \b in single quotes`},
 		{attribute != nil && attribute.Min != nil && attribute.Max != nil && *attribute.Min > *attribute.Max, "attribute.min", "must not exceed max"},
 		{isOutside(rule.LatencyPercentile, 50, 99.999), "latency_percentile", "must be from 50 to 99.999"},
 		{rare != nil && rare.Key == "", "rare_attribute.key", "is required"},
