@@ -75,7 +75,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The network of {{ $labels.instance }} is slow."}
       - alert: RetraceReplicaBehind
-        expr: min_over_time(retrace_store_missing_bytes[30m]) > 100e6
+        expr: retrace_store_missing_bytes > 100e6
+        for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has lacked segments of shard {{ $labels.shard }} for 30 minutes."}
       - alert: RetraceFragmentsDegraded

@@ -90,3 +90,13 @@ tests:
         exp_alerts:
           - exp_labels: {shard: "0", severity: warning}
             exp_annotations: {summary: "Shard 0 has had absent, damaged or unverified fragments for 30 minutes. Run `retrace status`."}
+  - interval: 1m
+    input_series:
+      - {series: 'retrace_store_missing_bytes{instance="new",shard="0"}', values: 1000000000x40}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: RetraceReplicaBehind, exp_alerts: []}
+      - eval_time: 35m
+        alertname: RetraceReplicaBehind
+        exp_alerts:
+          - exp_labels: {instance: new, shard: "0", severity: warning}
+            exp_annotations: {summary: new has lacked segments of shard 0 for 30 minutes.}

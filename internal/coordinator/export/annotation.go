@@ -68,9 +68,11 @@ func EncodeAnnotation(trace *client.Trace) []byte {
 		newAttribute("retrace.status", trace.Status),
 		newAttribute("retrace.evidence", trace.Evidence),
 		newAttribute(revisionKey, strconv.Itoa(trace.Revision)),
-		newAttribute("retrace.finished_at", trace.FinishedAt.UTC().Format(sortableTimeLayout)),
-		newAttribute("retrace.triggers", strings.Join(triggerNames, ",")),
 	}
+	if !trace.FinishedAt.IsZero() {
+		attributes = append(attributes, newAttribute("retrace.finished_at", trace.FinishedAt.UTC().Format(sortableTimeLayout)))
+	}
+	attributes = append(attributes, newAttribute("retrace.triggers", strings.Join(triggerNames, ",")))
 	if len(trace.Missing) > 0 {
 		attributes = append(attributes, describeMissing(trace.Missing)...)
 	}

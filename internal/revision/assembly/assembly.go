@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
@@ -178,8 +179,11 @@ func (a *Assembler) renumberHosts(earlier []client.Host) {
 
 func mergeTriggers(merged, added []model.Trigger) []model.Trigger {
 	for _, trigger := range added {
-		if trigger.Name != "" {
+		index := slices.IndexFunc(merged, func(listed model.Trigger) bool { return listed.Name == trigger.Name && listed.Host == trigger.Host })
+		if index < 0 && trigger.Name != "" {
 			merged = model.MergeTrigger(merged, trigger)
+		} else if index >= 0 && trigger.AcceptedAtUnixMicro != 0 { // A restore appends revisions with earlier triggers.
+			merged[index].AcceptedAtUnixMicro = min(merged[index].AcceptedAtUnixMicro, trigger.AcceptedAtUnixMicro)
 		}
 	}
 	return merged
