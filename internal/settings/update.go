@@ -40,9 +40,6 @@ func ParseUpdate(text []byte, validators Validators) (Update, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := yamlfile.CheckLists(text, isListOfLines); err != nil {
-		return nil, err
-	}
 	update, parsers := Update{}, fieldParsers{"changes": func(*yaml.Node) error { return nil }}
 	for key, parse := range map[string]func(*yaml.Node) (any, error){
 		clusterIDKey:            func(node *yaml.Node) (any, error) { return node.Value, nil },
@@ -63,7 +60,10 @@ func ParseUpdate(text []byte, validators Validators) (Update, error) {
 			return err
 		}
 	}
-	return update, parsers.parseMapping(root)
+	if err := parsers.parseMapping(root); err != nil {
+		return nil, err
+	}
+	return update, yamlfile.CheckLists(text, isListOfLines)
 }
 
 // isListOfLines reports whether a setting holds lists whose elements a space does not separate.
