@@ -7,11 +7,12 @@ stored in clear text. `--config` accepted the second form.
 
 **Cause.** YAML folds such lines into one scalar. Only `--config` checked for that, and only in `>` blocks.
 
-**Fix.** Both readers call `yamlfile.CheckLists`, for every list. The library does not record folds, so it parses the text again with each
-line break doubled, which leaves one break at each fold. A fold is allowed after a comma, in quotes, and in a plain scalar after column 80,
-where Helm's `toYaml` wraps: a Helm user could not avoid that one. A continuation that starts with `- ` is refused at any column.
+**Fix.** Both readers use `yamlfile.ListCheck`, for every list. The library does not record folds, so it parses the text again with each
+line break doubled, which leaves one break at each fold. A fold is allowed after a comma. `--config` also allows one after column 80, where
+Helm's `toYaml` wraps, unless the next line starts with `- `. There a forgotten `- ` after such a long element still joins two: the text
+is the same as Helm's, so no check can tell them apart. The first fix allowed folds in quotes, which the same model found.
 Stored settings are JSON and are not checked; patterns that were already joined stay until the operator replaces them.
 
 **Test.** `TestSettingsWithJoinedListElementsAreRefused`, `TestListElementWithSurplusIndentationIsRefused`, `TestCheckListsRefusesOnlyJoinedElements`.
 
-**Cost.** A second parse of each file; not measured. An unquoted list element that its author wrapped on purpose needs quotes.
+**Cost.** Two more parses of each file; not measured. A list element that was wrapped on purpose must be put on one line.

@@ -15,11 +15,13 @@ func fetchDefaultSettings() (*settings.Settings, error) { return settings.NewDef
 
 func TestSettingsWithJoinedListElementsAreRefused(t *testing.T) {
 	for document, expected := range map[string]string{
-		"redaction:\n  patterns: >\n    sk_live_\\w+\n    whsec_\\w+":    "line 2: redaction",
-		"redaction:\n  patterns:\n    - sk_live_\\w+\n     - whsec_\\w+": "line 3: redaction",
-		"edge-services:\n  - web\n   - mobile":                           "line 2: edge-services",
-		"external_destinations:\n  - topic=a\n   - topic=b":              "line 2: external_destinations",
-		"indexed_attributes:\n  - a\n   - b":                             "line 2: indexed_attributes",
+		"redaction:\n  patterns: >\n    sk_live_\\w+\n    whsec_\\w+":             "line 2: redaction",
+		"redaction:\n  patterns:\n    - sk_live_\\w+\n     - whsec_\\w+":          "line 3: redaction",
+		"redaction:\n  patterns: 'a\n    b'":                                      "line 2: redaction",
+		"redaction:\n  patterns:\n    - " + strings.Repeat("a", 80) + "\n      b": "line 3: redaction",
+		"edge-services:\n  - web\n   - mobile":                                    "line 2: edge-services",
+		"external_destinations:\n  - topic=a\n   - topic=b":                       "line 2: external_destinations",
+		"indexed_attributes:\n  - a\n   - b":                                      "line 2: indexed_attributes",
 	} {
 		_, err := ParseSettings([]byte(document), fetchDefaultSettings)
 		require.ErrorContains(t, err, expected+": YAML joins")
@@ -27,6 +29,16 @@ func TestSettingsWithJoinedListElementsAreRefused(t *testing.T) {
 	update, err := ParseSettings([]byte("indexed_attributes: >\n  a\n  b"), fetchDefaultSettings)
 	require.NoError(t, err)
 	require.JSONEq(t, `["a", "b"]`, string(update["indexed_attributes"]))
+}
+
+func TestPrintedSettingsWithALongPatternAreAccepted(t *testing.T) {
+	current := settings.NewDefault()
+	current.Redaction.Patterns = []string{strings.Repeat("word ", 60) + "end"}
+	var printed strings.Builder
+	require.NoError(t, settings.WriteYAML(&printed, current.Encode()))
+	update, err := ParseSettings([]byte(printed.String()), fetchDefaultSettings)
+	require.NoError(t, err)
+	require.Contains(t, string(update["redaction"]), current.Redaction.Patterns[0])
 }
 
 func TestClusterRulesEqualTheRulesOfTheSameFile(t *testing.T) {

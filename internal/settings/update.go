@@ -63,7 +63,7 @@ func ParseUpdate(text []byte, validators Validators) (Update, error) {
 	if err := parsers.parseMapping(root); err != nil {
 		return nil, err
 	}
-	return update, yamlfile.CheckLists(text, isListOfLines)
+	return update, yamlfile.ListCheck{IsList: isListOfLines}.CheckText(text)
 }
 
 // isListOfLines reports whether a setting holds lists whose elements a space does not separate.

@@ -3,7 +3,7 @@ package yamlfile
 import (
 	"fmt"
 	"regexp"
-	"slices"
+	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -12,51 +12,63 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// wrapColumn is the column after which the YAML emitters of Helm and PyYAML wrap a plain scalar.
+// wrapColumn is the column after which Helm's toYaml wraps a scalar.
 const wrapColumn = 80
 
 var lineBreakPattern = regexp.MustCompile(`\r\n?|\n`)
 
-// CheckLists returns an error if YAML joins two lines of a list into one element, as it does in a ">" block and after an
-// indentation error. It checks the unquoted scalars under each top-level key that isList selects. A line may end in a comma.
-// Parse must have accepted text.
-func CheckLists(text []byte, isList func(key string, value *yaml.Node) bool) error {
+// ListCheck finds a list in which YAML joins two lines into one element, as it does in a ">" block and after an indentation error.
+// A line may end in a comma.
+type ListCheck struct {
+	// IsList selects the top-level entries to check, with all scalars below them.
+	IsList func(key string, value *yaml.Node) bool
+	// AllowsWrapping accepts a line break after wrapColumn, for a file that Helm may have written.
+	AllowsWrapping bool
+}
+
+// CheckText returns an error that names the first such list.
+func (c ListCheck) CheckText(text []byte) error {
+	root, err := Parse(text)
+	if err != nil || root == nil || root.Kind != yaml.MappingNode {
+		return err
+	}
 	decoded, _, err := transform.Bytes(unicode.BOMOverride(encoding.Nop.NewDecoder()), text)
 	if err != nil {
 		return err
 	}
-	// A node does not record where it was folded. With each line break doubled, its value has one line break there.
-	root, err := parseOnlyDocument(lineBreakPattern.ReplaceAll(decoded, []byte("\n\n")))
-	if err != nil || root == nil || root.Kind != yaml.MappingNode {
+	// A node does not record where it was folded. With each line break doubled, the tree is the same, but has a line break at each fold.
+	unfolded, err := parseOnlyDocument(lineBreakPattern.ReplaceAll(decoded, []byte("\n\n")))
+	if err != nil {
 		return err
 	}
-	for entry := range slices.Chunk(root.Content, 2) {
-		if !isList(entry[0].Value, entry[1]) {
+	for index := 0; index < len(root.Content); index += 2 {
+		key, value := root.Content[index].Value, root.Content[index+1]
+		if !c.IsList(key, value) {
 			continue
 		}
-		if node := findFoldedScalar(entry[1]); node != nil {
-			return fmt.Errorf(`line %d: %s: YAML joins its lines with spaces: use "|" or a list with one "- " per line at equal indentation, or quote a single value`,
-				(node.Line+1)/2, entry[0].Value)
+		if node := c.findFoldedScalar(value, unfolded.Content[index+1]); node != nil {
+			return fmt.Errorf(`line %d: %s: YAML joins its lines with spaces: write each element on one line, in a "|" block or after "- " at equal indentation`,
+				node.Line, key)
 		}
 	}
 	return nil
 }
 
-func findFoldedScalar(node *yaml.Node) *yaml.Node {
+func (c ListCheck) findFoldedScalar(node, unfolded *yaml.Node) *yaml.Node {
 	if node.Alias != nil {
-		return findFoldedScalar(node.Alias)
+		return c.findFoldedScalar(node.Alias, unfolded.Alias)
 	}
-	for _, child := range node.Content {
-		if folded := findFoldedScalar(child); folded != nil {
+	for index, child := range node.Content {
+		if folded := c.findFoldedScalar(child, unfolded.Content[index]); folded != nil {
 			return folded
 		}
 	}
-	if node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle|yaml.LiteralStyle) != 0 {
+	if strings.Count(node.Value, " ") == strings.Count(unfolded.Value, " ") {
 		return nil
 	}
 	previous := ""
-	for line := range strings.SplitSeq(node.Value, "\n") {
-		isWrapped := node.Style&yaml.FoldedStyle == 0 && node.Column+len(previous) > wrapColumn
+	for line := range strings.SplitSeq(unfolded.Value, "\n") {
+		isWrapped := c.AllowsWrapping && node.Style&yaml.FoldedStyle == 0 && node.Column+measureSourceWidth(previous, node.Style) > wrapColumn
 		isContinued := (isWrapped || strings.HasSuffix(previous, ",")) && !strings.HasPrefix(line, "- ")
 		if previous != "" && line != "" && !isContinued {
 			return node
@@ -64,4 +76,15 @@ func findFoldedScalar(node *yaml.Node) *yaml.Node {
 		previous = strings.TrimSpace(line)
 	}
 	return nil
+}
+
+// measureSourceWidth returns the length of line with the quotes and escapes of style.
+func measureSourceWidth(line string, style yaml.Style) int {
+	switch {
+	case style&yaml.DoubleQuotedStyle != 0:
+		return len(strconv.QuoteToASCII(line))
+	case style&yaml.SingleQuotedStyle != 0:
+		return len(line) + strings.Count(line, "'") + 1
+	}
+	return len(line)
 }
