@@ -4,9 +4,9 @@
 - **Symptom:** A Node.js service aborted a sent request with the `ECONNREFUSED` of its cache. The callee was killed before its export, and the trace was `complete`.
 - **Cause:** `IsUnsentCall` took the text of any error as proof that the request had no connection.
 - **Fix:** Each instrumentation also needs evidence about the request's own connection. `undici` and OkHttp set the peer once there is one, so it must be
-  absent. `httpx` must report `ConnectError`, which excludes the `OSError` of a streamed body. The span of Node.js's `http` is the same in both cases, so it
-  needs a failed `tcp.connect` or `tls.connect` child. Comparing ports was rejected: the error has an IP address where the span has a name, and services share ports.
+  absent. `httpx` must report `ConnectError`, which excludes the `OSError` of a streamed body. The span of Node.js's `http` is the same in both cases, so its
+  error is compared with its destination and with the other spans (bug-refused-node-request.md).
 - **Test:** `TestIsUnsentCall`, `TestNodeHTTPCallIsUnsentOnlyIfItsOwnConnectionFailed`.
-- **Cost:** With the `net` instrumentation disabled, a refused `http` request gives `call_unresolved`. The search for gaps makes one more pass over the
+- **Cost:** The search for gaps makes one more pass over the
   scanned spans. Speed was not measured.
 - **Remains:** By reading, a streamed `httpx` body that itself calls `httpx` and is refused passes for the outer request's refusal.

@@ -53,7 +53,7 @@ func TestAllAttributesYieldsEachText(t *testing.T) {
 }
 
 func TestIsUnsentCall(t *testing.T) {
-	const node = "@opentelemetry/instrumentation-undici"
+	const node, undici = "@opentelemetry/instrumentation-http", "@opentelemetry/instrumentation-undici"
 	for _, test := range []struct {
 		scope, message string
 		attributes     []any
@@ -66,8 +66,18 @@ func TestIsUnsentCall(t *testing.T) {
 		{node, "", []any{"error.type", "ENOTFOUND"}, true},
 		{node, "upstream: connection refused", []any{"http.response.status_code", 502}, false},
 		{node, "connection reset by peer", []any{"error.type", "ECONNRESET"}, false},
-		{node, "connect ECONNREFUSED 127.0.0.1:6379", []any{"network.peer.address", "127.0.0.1"}, false},
-		{"@opentelemetry/instrumentation-http", "connect ECONNREFUSED 127.0.0.1:6379", nil, false},
+		{node, "connect ECONNREFUSED 127.0.0.1:80", []any{"server.address", "127.0.0.1", "server.port", 80}, true},
+		{node, "connect ECONNREFUSED ::1:80", []any{"server.address", "::1", "server.port", 80}, true},
+		{node, "connect ECONNREFUSED 10.0.0.1:80", []any{"net.peer.name", "ledger", "net.peer.port", 80}, true},
+		{node, "connect ECONNREFUSED 127.0.0.1:6379", []any{"server.address", "127.0.0.1", "server.port", 80}, false},
+		{node, "connect ECONNREFUSED 10.0.0.1:6379", []any{"net.peer.name", "ledger", "net.peer.port", 80}, false},
+		{node, "connect ECONNREFUSED 10.0.0.1:80", []any{"server.address", "10.0.0.2", "server.port", 80}, false},
+		{node, "getaddrinfo ENOTFOUND ledger", []any{"server.address", "ledger"}, true},
+		{node, "getaddrinfo ENOTFOUND cache", []any{"server.address", "ledger"}, false},
+		{undici, "", []any{"error.type", "ENOTFOUND"}, true},
+		{undici, "upstream: connection refused", []any{"http.response.status_code", 502}, false},
+		{undici, "connection reset by peer", []any{"error.type", "ECONNRESET"}, false},
+		{undici, "connect ECONNREFUSED 127.0.0.1:6379", []any{"network.peer.address", "127.0.0.1"}, false},
 		{"io.opentelemetry.okhttp-3.0", "", []any{"error.type", "java.net.ConnectException", "network.peer.address", "127.0.0.1"}, false},
 		{"opentelemetry.instrumentation.httpx", "ConnectError: [Errno 111] Connection refused", []any{"network.peer.address", "ledger"}, true},
 		{"opentelemetry.instrumentation.httpx", "ConnectionRefusedError: [Errno 111] Connection refused", nil, false},

@@ -121,17 +121,6 @@ func (s *gapSearch) indexLinks() {
 // findLink returns the index of the first span with this ID, or -1.
 func (s *gapSearch) findLink(id uint64) int { return s.linkIndex.findKey(id) }
 
-// exemptUnsentCalls marks the calls whose own connection failed.
-func (s *gapSearch) exemptUnsentCalls() {
-	for index := range s.links {
-		if link := &s.links[index]; link.flags&linkFailedConnection != 0 {
-			if parentIndex := s.findLink(link.parent); parentIndex >= 0 && s.links[parentIndex].flags&linkMayBeUnsent != 0 {
-				s.links[parentIndex].flags |= linkExempt
-			}
-		}
-	}
-}
-
 // findAbsentParents also marks the spans that have a callee.
 func (s *gapSearch) findAbsentParents() {
 	t := s.trace

@@ -73,16 +73,19 @@ type spanLink struct {
 type linkFlags uint16
 
 const (
-	linkInternal    linkFlags = 1 << iota
-	linkCall                  // A client or producer span.
-	linkExempt                // A call that expects no callee.
-	linkEntry                 // The parent is in another process.
-	linkLocalParent           // The parent is in the same process.
-	linkEdgeEntry             // An entry span of an edge service, with no breadcrumb of this cluster.
-	linkHasCallID             // The span's tracestate names the call that it received.
-	linkHasPort               // The port of the call follows its text, in two bytes.
-	linkMayBeUnsent           // A call that is exempt if it has a child with linkFailedConnection.
+	linkInternal       linkFlags = 1 << iota
+	linkCall                     // A client or producer span.
+	linkExempt                   // A call that expects no callee.
+	linkEntry                    // The parent is in another process.
+	linkLocalParent              // The parent is in the same process.
+	linkEdgeEntry                // An entry span of an edge service, with no breadcrumb of this cluster.
+	linkHasCallID                // The span's tracestate names the call that it received.
+	linkHasPort                  // The port of the call follows its text, in two bytes.
+	linkMayBeUnsent              // A call whose linkExempt is derived by exemptUnsentCalls.
+	linkPresumedUnsent           // Its error agrees with its destination.
 	linkFailedConnection
+	linkOpenedConnection
+	linkHasFailure // The hashes of an error and of a destination follow the text and the port, in four bytes each.
 
 	// Each search for gaps derives these flags again.
 	linkHasCallee
@@ -98,6 +101,15 @@ func (s *Structure) getPort(link *spanLink) uint16 {
 		return 0
 	}
 	return binary.BigEndian.Uint16(s.text[link.textOffset:][link.textLength:])
+}
+
+// getFailure returns the results of otlp.HashConnectionFailure for a link with linkHasFailure.
+func (s *Structure) getFailure(link *spanLink) (errorHash, destinationHash uint32) {
+	hashes := s.text[link.textOffset:][link.textLength:]
+	if link.flags&linkHasPort != 0 {
+		hashes = hashes[2:]
+	}
+	return binary.BigEndian.Uint32(hashes), binary.BigEndian.Uint32(hashes[4:])
 }
 
 // Scanner reads the structure of spans and finds gaps. One Scanner serves many traces.
@@ -158,17 +170,21 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 		link.parent = binary.BigEndian.Uint64(fields.ParentSpanID[:])
 		link.flags = s.classifyParent(t, part, source, fields)
 	}
+	isFailed := fields.StatusCode == otlp.StatusError
+	isUnsent, mayBeUnsent := isFailed && otlp.IsUnsentCall(source, span), isFailed && otlp.MayBeUnsentCall(source, span)
 	switch {
 	// A name lookup below a client span is not the callee of that span.
 	case fields.Kind == otlp.SpanKindInternal || fields.Kind == otlp.SpanKindClient && string(fields.Name) == "dns.lookup":
 		link.flags |= linkInternal
 		if fields.Kind == otlp.SpanKindClient {
 			link.flags |= linkExempt
-		} else if otlp.IsFailedConnection(source, fields) {
+		} else if isConnection := otlp.IsConnectionSpan(source, fields); isConnection && isFailed {
 			link.flags |= linkFailedConnection
+		} else if isConnection {
+			link.flags |= linkOpenedConnection
 		}
 	case fields.Kind != otlp.SpanKindClient && fields.Kind != otlp.SpanKindProducer:
-	case fields.StatusCode == otlp.StatusError && otlp.IsUnsentCall(source, span):
+	case isUnsent && !mayBeUnsent:
 		link.flags |= linkCall | linkExempt
 	default:
 		var isExternal bool
@@ -177,8 +193,10 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 		} else if part.Flags&manifest.HostUncounted != 0 {
 			link.flags |= linkHasPort
 		}
-		if link.flags |= linkCall; fields.StatusCode == otlp.StatusError && otlp.MayBeUnsentCall(source, span) {
-			link.flags |= linkMayBeUnsent
+		if link.flags |= linkCall; mayBeUnsent && !isExternal {
+			if link.flags |= linkMayBeUnsent; isUnsent {
+				link.flags |= linkPresumedUnsent
+			}
 		}
 	}
 	if link.flags&(linkEntry|linkCall) == linkEntry && part.Flags&unlinkedFlags != 0 {
@@ -190,6 +208,13 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 	structure.text, structure.links = structure.text[:link.textOffset+uint32(link.textLength)], append(structure.links, link)
 	if link.flags&linkHasPort != 0 {
 		structure.text = binary.BigEndian.AppendUint16(structure.text, settings.GetCallPort(source, span))
+	}
+	if !isFailed {
+		return
+	}
+	if errorHash, destinationHash, ok := otlp.HashConnectionFailure(source, span, fields); ok {
+		structure.links[len(structure.links)-1].flags |= linkHasFailure
+		structure.text = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(structure.text, errorHash), destinationHash)
 	}
 }
 

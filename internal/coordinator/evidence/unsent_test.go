@@ -14,17 +14,21 @@ import (
 
 func TestNodeHTTPCallIsUnsentOnlyIfItsOwnConnectionFailed(t *testing.T) {
 	const refused, unresolved = "connect ECONNREFUSED 127.0.0.1:80", "a call_unresolved ledger span=2"
+	const refusedCache = "connect ECONNREFUSED 127.0.0.1:6379"
 	for name, test := range map[string]struct {
 		callError, connectionName, connectionError string
 		connectionParent                           byte
 		expected                                   string
 	}{
-		"refused":                       {refused, "tcp.connect", refused, 2, ""},
-		"refused with TLS":              {refused, "tls.connect", refused, 2, ""},
-		"destroyed after it connected":  {refused, "tcp.connect", "", 2, unresolved},
-		"error of another connection":   {refused, "tcp.connect", refused, 1, unresolved},
-		"failed child of a sent call":   {"socket hang up", "tcp.connect", refused, 2, unresolved},
-		"failed child of another class": {refused, "serialize", refused, 2, unresolved},
+		"refused":                              {refused, "tcp.connect", refused, 2, ""},
+		"refused with TLS":                     {refused, "tls.connect", refused, 2, ""},
+		"destroyed after it connected":         {refused, "tcp.connect", "", 2, unresolved},
+		"error of another connection":          {refused, "tcp.connect", refused, 1, unresolved},
+		"failed child of a sent call":          {"socket hang up", "tcp.connect", refused, 2, unresolved},
+		"failed child of another class":        {refusedCache, "serialize", refusedCache, 2, unresolved},
+		"no span of a connection":              {refused, "serialize", "", 1, ""},
+		"another connection has another error": {refused, "tcp.connect", refusedCache, 1, ""},
+		"refused by a proxy":                   {refusedCache, "tcp.connect", refusedCache, 2, ""},
 	} {
 		connection := newSpan(3, test.connectionParent, kindInternal)
 		if connection.Name = test.connectionName; test.connectionError != "" {
@@ -36,7 +40,9 @@ func TestNodeHTTPCallIsUnsentOnlyIfItsOwnConnectionFailed(t *testing.T) {
 			source.Scope = otlptest.Marshal(&tracepb.ScopeSpans{Scope: &commonpb.InstrumentationScope{Name: "@opentelemetry/instrumentation-" + scope}})
 			encoder.AddSpan(source, otlptest.Marshal(span))
 		}
-		addSpan("http", newHTTPCall("ledger", test.callError))
+		call := newHTTPCall("ledger", test.callError)
+		call.Attributes = append(call.Attributes, otlptest.NewAttribute("server.port", 80))
+		addSpan("http", call)
 		addSpan("net", connection)
 		f := newFixture()
 		f.deliverReport("a", model.Report{Visits: rootVisits, Calls: []model.Call{{ID: 1, SpanID: [8]byte{7: 2}}}, SeenSpanCount: 2}, newSpan(1, 0, kindServer))
