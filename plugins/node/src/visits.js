@@ -79,7 +79,9 @@ function getBreadcrumb(context) {
  * @param {SpanState} state
  */
 function overwritesCall(previousHeaders, { callId, spanId }) {
-  return callId !== '' && (previousHeaders?.includes(spanId) ?? true);
+  if (callId === '' || previousHeaders === undefined) return callId !== '';
+  const prefix = `=2:${spanId}:`; // The breadcrumb tells the latest injection from an earlier one.
+  return previousHeaders.includes(previousHeaders.includes(prefix) ? prefix + callId : spanId);
 }
 
 class VisitProcessor {
@@ -195,6 +197,7 @@ class VisitProcessor {
       state.visit.callCount++;
     }
     state.callId = callId;
+    state.isOverwritten = false;
     return callId;
   }
 

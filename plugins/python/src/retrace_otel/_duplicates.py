@@ -11,7 +11,7 @@ from opentelemetry.sdk.trace.export import SpanExportResult
 
 from retrace_otel._agent import FLUSH_TIMEOUT_S, REQUEST_ERRORS, Agent, AgentConnection, parse_address
 from retrace_otel._exporter import EXPORT_INTERVAL_S, SETTINGS_INTERVAL_S
-from retrace_otel._visits import is_counted
+from retrace_otel._visits import is_counted, recent_spans
 
 _CONNECT_TIMEOUT_S = 8.0  # About as long as a stock exporter retries.
 # A killed agent leaves a probe unanswered, but so does a TLS server, each time.
@@ -28,6 +28,8 @@ _DATA_FRAME, _RST_STREAM_FRAME = 0, 3
 
 def filter_duplicates(processor: object, agent: Agent) -> None:
     """Wrap the exporter of `processor` if its endpoint may be `agent`. The SDK has no public way to read either."""
+    if not type(processor).__module__.startswith(("opentelemetry.", "retrace_otel.")):
+        recent_spans.is_enabled = True  # The service's own processor may pass on copies of spans.
     exporter: Any = getattr(processor, "span_exporter", None)
     endpoint = getattr(exporter, "_endpoint", None)
     if not isinstance(endpoint, str):

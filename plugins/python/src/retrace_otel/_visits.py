@@ -27,6 +27,29 @@ _PIKA_SCOPE_PREFIX = "opentelemetry.instrumentation.pika."
 sampled_links = threading.local()  # Passes `links` from the sampler, which gets all of them, to on_start.
 
 
+class _RecentSpans:
+    """The IDs of the latest counted spans, which identify a copy that has another SpanContext."""
+
+    _GENERATION_SIZE = 32768
+
+    def __init__(self) -> None:
+        self.is_enabled = False
+        self._current: set[int] = set()
+        self._previous: set[int] = set()
+
+    def add_span(self, context: SpanContext) -> None:
+        if len(self._current) >= self._GENERATION_SIZE:
+            self._previous, self._current = self._current, set()
+        self._current.add(context.trace_id ^ context.span_id)
+
+    def __contains__(self, context: SpanContext) -> bool:
+        key = context.trace_id ^ context.span_id
+        return key in self._current or key in self._previous
+
+
+recent_spans = _RecentSpans()
+
+
 class _Visit:
     __slots__ = (
         "breadcrumb",
@@ -88,7 +111,8 @@ def format_breadcrumb_without_host(span_id: str, call_id: str) -> str:
 
 def is_counted(span: ReadableSpan) -> bool:
     """Report whether a VisitProcessor has seen the start of `span`, and so sends it to the agent."""
-    return _STATE_KEY in getattr(span.context, "__dict__", ())
+    context = span.context
+    return context is not None and (_STATE_KEY in context.__dict__ or context in recent_spans)
 
 
 def _get_breadcrumb(context: SpanContext) -> str:
@@ -102,7 +126,9 @@ def _overwrites_call(carrier: object, state: _SpanState) -> bool:
         return False
     if not isinstance(carrier, Mapping):
         return state.kind == CLIENT
-    return any(state.span_id in str(value) for value in list(carrier.values()))
+    headers, prefix = " ".join(map(str, list(carrier.values()))), f"=2:{state.span_id}:"
+    # The breadcrumb tells the latest injection from an earlier one.
+    return state.span_id in headers and (prefix not in headers or prefix + state.call_id in headers)
 
 
 class VisitProcessor(SpanProcessor):
@@ -139,6 +165,8 @@ class VisitProcessor(SpanProcessor):
             if parent and parent_state and kind != INTERNAL:
                 self._acknowledge_local_producer(parent, parent_state)
         state = context.__dict__[_STATE_KEY] = _SpanState(visit, kind, ancestor)
+        if recent_spans.is_enabled:  # An earlier processor may export its copy before on_end.
+            recent_spans.add_span(context)
         state.initial_links = sampled_links.__dict__.pop("links", ())
         if kind == PRODUCER and (scope := span.instrumentation_scope):
             state.is_pika_publish = scope.name.startswith(_PIKA_SCOPE_PREFIX)
@@ -148,6 +176,8 @@ class VisitProcessor(SpanProcessor):
         state: _SpanState | None = context.__dict__.get(_STATE_KEY)
         if state is None or state.visit.lock is not self._lock:
             return
+        if recent_spans.is_enabled:  # The entry from the start of a long span may be gone.
+            recent_spans.add_span(context)
         visit = state.visit
         links, initial_links, state.initial_links = span.links, state.initial_links, ()
         if span.dropped_links:
@@ -209,7 +239,7 @@ class VisitProcessor(SpanProcessor):
         if not call_id:
             call_id = self._generate_id()
             state.visit.call_count += 1
-        state.call_id = call_id
+        state.call_id, state.is_overwritten = call_id, False
         return call_id
 
     def _acknowledge_local_producer(self, context: SpanContext, state: _SpanState) -> None:

@@ -58,7 +58,9 @@ final class SpanState implements TraceState {
       return false;
     }
     if (previousHeaders != null) {
-      return previousHeaders.contains(spanId);
+      // The breadcrumb tells the latest injection from an earlier one.
+      String prefix = "=2:" + spanId + ":";
+      return previousHeaders.contains(previousHeaders.contains(prefix) ? prefix + callId : spanId);
     }
     boolean areBothKnown = destination != null && nextDestination != null;
     return kind == SpanKind.CLIENT && (!areBothKnown || destination.equals(nextDestination));

@@ -116,6 +116,7 @@ final class Visit {
         }
       }
     }
+    span.isOverwritten &= isSameRequest;
     span.destination = destination;
     span.callId = writeCall(reusedId, span.spanId, span.kind);
     return span.callId;
