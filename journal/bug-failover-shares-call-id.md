@@ -8,10 +8,11 @@
   The same holds for a child span. Each other injection before that connection gets its own ID. When the request ends, as many IDs expect a callee as there
   were connections, or all if the base reports none. The response names one of them, and otherwise the last ones are selected. A wrong selection is safe: an
   unsent ID stays unmatched, and if n distinct IDs are matched, each of n connections has its callee. A connection after the end adds an unmatched call.
+  With `net/http`, an unsent ID also needs a failed attempt (bug-mirrored-request.md).
 - **Test:** `TestEachAttemptThatABaseTransportInjectsHasItsOwnCallID`, `TestEachReinjectedAttemptThatMayBeSentExpectsItsOwnCallee`,
   `TestChildSpanDoesNotReuseTheIDOfASentRequest`.
 - **Cost:** A35 is open again (bug-shared-call-id.md): a base of stock `otelhttp` that injects again gives `call_unresolved`.
-  So does a base of `retracehttp` that first makes another request with the same context, or that injects twice for one request and reports no connections.
+  So does a base of `retracehttp` that injects twice for one request.
   Speed was not measured.
 - **Remains:** An attempt that the base sends without injecting has the request's ID, which the first injected attempt may have too.
 

@@ -54,6 +54,7 @@ type Call struct {
 	laterCallCount int
 	// unsentTraceID is set if the call was finished with an ID of the base that expects no callee.
 	unsentTraceID TraceID
+	observed      observedRequests
 }
 
 // callAttempt is a further call that otelhttp has made of a tracked request in the transport's base.
@@ -129,7 +130,7 @@ func (c *Call) recordReinjection() CallID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
-	case c.visit == nil || c.connectionCount > 0 || len(c.repeatedIDs) == maxAttemptCount:
+	case c.visit == nil || c.mayBeSentLocked() || len(c.repeatedIDs) == maxAttemptCount:
 		c.laterCallCount++
 		return 0
 	case !c.isReinjected:
@@ -162,11 +163,15 @@ func (c *Call) finishRepeatedLocked(respondedID CallID, sentCount int) {
 	}
 }
 
-// hasConnection reports whether the transport has reported a connection, on which a callee may have received the call's ID.
-func (c *Call) hasConnection() bool {
+// mayBeSent reports whether the transport has reported a connection on which a callee may have received the call's ID.
+func (c *Call) mayBeSent() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.connectionCount > 0
+	return c.mayBeSentLocked()
+}
+
+func (c *Call) mayBeSentLocked() bool {
+	return c.connectionCount > 0 && !c.observed.hasOnlyOtherRequests(c.connectionCount)
 }
 
 // addAttempt makes FinishFailed apply to attempt too, if that was recorded in the same visit and its span has ended by then.
@@ -224,6 +229,10 @@ func (c *Call) Finish(calleeHeaders []string) {
 	if c.connectionCount == 0 { // The transport reports none.
 		sentCount = len(c.repeatedIDs) + 1
 	}
+	if c.observed.attemptCount > 0 { // An attempt with another context, or one in progress, is not known to be unsent.
+		unsentCount := min(c.observed.attemptCount-c.connectionCount, c.observed.failureCount)
+		sentCount = max(sentCount, len(c.repeatedIDs)+1-unsentCount)
+	}
 	c.finishRepeatedLocked(id, sentCount)
 	callee, direct := c.peer, false
 	isSameAddress := addressHash != 0 && addressHash == hashClientAddress(c.id, c.localAddress)
@@ -248,7 +257,11 @@ func (c *Call) FinishFailed() {
 				c.visit.ReplaceCall(attempt.call)
 			}
 		}
-		c.finishRepeatedLocked(0, 0)
+		sentCount := 0
+		if c.observed.attemptCount > 0 { // The other IDs may belong to attempts with another context.
+			sentCount = len(c.repeatedIDs) + 2 - c.observed.attemptCount // It includes c.id.
+		}
+		c.finishRepeatedLocked(0, sentCount)
 		c.finishLocked(0, RouteExternal)
 	}
 	c.mutex.Unlock()

@@ -204,7 +204,7 @@ func (p *propagator) resolveOverwrittenCall(local *span, tracked *Call, carrier 
 	case inbound.CallID == 0:
 	case tracked != nil && tracked.isPendingIn(carrier, parent.id):
 		// A further injection, or one after a connection, is another request with the same headers.
-		if !tracked.hasConnection() && !tracked.isOverwritten.Swap(true) {
+		if !tracked.mayBeSent() && !tracked.isOverwritten.Swap(true) {
 			return inbound.CallID
 		}
 	default:

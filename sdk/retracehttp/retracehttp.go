@@ -56,10 +56,13 @@ func NewTransport(provider *sdk.Provider, base http.RoundTripper, options ...ote
 func (t *transport) RoundTrip(request *http.Request) (response *http.Response, err error) {
 	ctx, call := t.provider.TrackCall(request.Context(), getDestination(request.URL))
 	var reportsConnections atomic.Bool // A base transport need not support httptrace.
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GetConn: func(string) { reportsConnections.Store(true) },
-		GotConn: func(info httptrace.GotConnInfo) { call.RecordConnection(info.Conn.LocalAddr(), info.Conn.RemoteAddr()) },
-	})
+	hooks := call.NewClientTrace()
+	recordAttempt := hooks.GetConn
+	hooks.GetConn = func(address string) {
+		reportsConnections.Store(true)
+		recordAttempt(address)
+	}
+	ctx = httptrace.WithClientTrace(ctx, hooks)
 	wasExpired := ctx.Err() != nil
 	defer func() {
 		switch {
