@@ -4,9 +4,10 @@
 - **Symptom:** One consumer span linked to 150 messages, and 22 of their traces kept `call_unresolved`.
 - **Cause:** The plug-ins read the links of the ended span, after the SDK's limit.
 - **Fix:** In Python and Node.js the sampler, which gets every link, passes them to the span's state. If the SDK has dropped any, those are acknowledged too.
-- **Test:** `TestConsumerAcknowledgesLinksAboveTheLimit`.
+  A consumer span's method for adding a link also keeps up to 10,000, a case that a model that tested the first fix found.
+- **Test:** `TestConsumerAcknowledgesLinksAboveTheLimit`, `TestConsumerAcknowledgesEachAddedLinkOnce`.
 - **Cost:** A span keeps its dropped links until it ends, and each start of a span stores and reads one more variable. Speed was not measured.
 
-**Open** in Java, whose span builder drops links before any extension sees them, and in all three for links that are added after the start. Raising the limit would
+**Open** in Java, whose span builder drops links before any extension sees them. Raising the limit would
 change the spans of the service's existing pipeline, and acknowledging each extracted context would also match a call whose visit is then lost.
 `OTEL_SPAN_LINK_COUNT_LIMIT` avoids the bug. `TestJavaConsumerAcknowledgesLinksAboveTheLimit` is the expected failure.

@@ -36,6 +36,7 @@ const BREADCRUMB = Symbol('retrace.breadcrumb');
 const STATE = Symbol('retrace.state');
 /** @type {readonly Link[]} */
 const NO_LINKS = [];
+const MAX_ADDED_LINK_COUNT = 10_000;
 
 let sampledLinks = NO_LINKS;
 
@@ -84,6 +85,22 @@ function overwritesCall(previousHeaders, { callId, spanId }) {
   return previousHeaders.includes(previousHeaders.includes(prefix) ? prefix + callId : spanId);
 }
 
+/**
+ * Makes `span.addLink`, which `addLinks` calls, also append to `state.initialLinks`, which the SDK's limit does not apply to.
+ * @param {sdk.Span} span
+ * @param {SpanState} state
+ */
+function trackAddedLinks(span, state) {
+  const links = [...state.initialLinks];
+  const maxCount = links.length + MAX_ADDED_LINK_COUNT;
+  const addLink = span.addLink.bind(span);
+  state.initialLinks = links;
+  span.addLink = (link) => {
+    if (link && state.isOpen && links.length < maxCount) links.push({ context: link.context });
+    return addLink(link);
+  };
+}
+
 class VisitProcessor {
   #exporter;
 
@@ -118,6 +135,7 @@ class VisitProcessor {
     }
     span[STATE] = { visit, kind, ancestor, spanId, callId: '', isOpen: true, isCovered: false, isOverwritten: false, initialLinks: sampledLinks };
     sampledLinks = NO_LINKS;
+    if (kind === CONSUMER) trackAddedLinks(span, span[STATE]);
   }
 
   /** @param {sdk.ReadableSpan & TrackedSpan} span */

@@ -2,7 +2,9 @@
 
 import random
 import threading
+import weakref
 from collections.abc import Mapping, Sequence
+from typing import Any
 
 from opentelemetry.context import Context
 from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
@@ -23,6 +25,7 @@ _STATE_KEY = "_retrace_state"
 BREADCRUMB_KEY = "_retrace_breadcrumb"  # Likewise, in an extracted SpanContext.
 # It injects in BlockingChannel.basic_publish, and again below that in Channel.basic_publish, which alone sends.
 _PIKA_SCOPE_PREFIX = "opentelemetry.instrumentation.pika."
+_MAX_ADDED_LINK_COUNT = 10_000
 
 sampled_links = threading.local()  # Passes `links` from the sampler, which gets all of them, to on_start.
 
@@ -115,6 +118,20 @@ def is_counted(span: ReadableSpan) -> bool:
     return context is not None and (_STATE_KEY in context.__dict__ or context in recent_spans)
 
 
+def _track_added_links(span: Span, state: _SpanState) -> None:
+    """Make `span.add_link` also append to `state.initial_links`, which the SDK's limit does not apply to."""
+    state.initial_links = links = list(state.initial_links)
+    max_count, span_reference = len(links) + _MAX_ADDED_LINK_COUNT, weakref.ref(span)  # It avoids a reference cycle.
+
+    def add_link(context: SpanContext, *args: Any, **kwargs: Any) -> None:
+        if (target := span_reference()) is not None:
+            type(target).add_link(target, context, *args, **kwargs)
+            if state.is_open and len(links) < max_count:
+                links.append(Link(context))
+
+    span.add_link = add_link  # type: ignore[method-assign]
+
+
 def _get_breadcrumb(context: SpanContext) -> str:
     value = context.__dict__.get(BREADCRUMB_KEY) or context.trace_state.get(TRACE_STATE_KEY)
     return f" {value}" if value else ""
@@ -168,7 +185,9 @@ class VisitProcessor(SpanProcessor):
         if recent_spans.is_enabled:  # An earlier processor may export its copy before on_end.
             recent_spans.add_span(context)
         state.initial_links = sampled_links.__dict__.pop("links", ())
-        if kind == PRODUCER and (scope := span.instrumentation_scope):
+        if kind == CONSUMER:
+            _track_added_links(span, state)
+        elif kind == PRODUCER and (scope := span.instrumentation_scope):
             state.is_pika_publish = scope.name.startswith(_PIKA_SCOPE_PREFIX)
 
     def on_end(self, span: ReadableSpan) -> None:

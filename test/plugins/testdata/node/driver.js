@@ -39,6 +39,7 @@ const operations = {
     propagation.inject(getContext(spans[span]), headers);
     return headers;
   },
+  add_links: ({ span, links }) => void spans[span].addLinks(links.map((message) => ({ context: trace.getSpanContext(getParent(message)) }))),
   end: ({ span }) => spans[span].end(),
   flush: () => trace.getTracerProvider().getDelegate().forceFlush(),
   link_without_context: () => tracer.startSpan('a', { links: [{ context: undefined }] }).end(),

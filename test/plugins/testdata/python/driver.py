@@ -112,6 +112,9 @@ def run_command(command):
         case "inject":
             result = command.get("headers", {})
             propagate.inject(result, get_context(command["span"]))
+        case "add_links":
+            for link in command["links"]:
+                spans[command["span"]].add_link(trace.get_current_span(get_parent(link)).get_span_context())
         case "end":
             spans[command["span"]].end()
         case "set_all_fields":
