@@ -12,7 +12,7 @@ interface Column<Row> {
   getSortKey?: (row: Row) => number | string;
 }
 
-interface AnyValue { arrayValue?: { values?: AnyValue[] }; kvlistValue?: { values?: Attribute[] } }
+interface AnyValue { doubleValue?: number | string; arrayValue?: { values?: AnyValue[] }; kvlistValue?: { values?: Attribute[] } }
 interface Attribute { key?: string; value?: AnyValue }
 interface Attributed { attributes?: Attribute[] }
 interface Scope extends Attributed { name?: string; version?: string }

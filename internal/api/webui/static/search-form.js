@@ -58,14 +58,26 @@ function convertToLocalTime(text) {
   return new Date(time.getTime() - time.getTimezoneOffset() * 60_000).toJSON()?.slice(0, 19) ?? '';
 }
 
-/** Puts times in the URL as UTC, so that a link finds the same traces in every time zone. @param {HTMLFormElement} form */
-function submitSearch(form) {
+/**
+ * Keeps initialText unless the user has changed the input, because a local time is ambiguous in the hour that a time zone repeats.
+ * @param {string} localText @param {string | null} initialText
+ */
+function convertToUTC(localText, initialText) {
+  const isUnchanged = initialText && Date.parse(localText) === Date.parse(convertToLocalTime(initialText));
+  return new Date(isUnchanged ? initialText : localText).toISOString();
+}
+
+/**
+ * Puts times in the URL as UTC, so that a link finds the same traces in every time zone.
+ * @param {HTMLFormElement} form @param {URLSearchParams} initialFields
+ */
+function submitSearch(form, initialFields) {
   const values = new FormData(form);
   const fields = new URLSearchParams();
   for (const [name, value] of values) {
     const text = String(value).trim();
     if (text && !TIME_BOUNDS.includes(name)) fields.append(name, text);
-    else if (text && values.get('range') === 'custom') fields.set(name, new Date(text).toISOString());
+    else if (text && values.get('range') === 'custom') fields.set(name, convertToUTC(text, initialFields.get(name)));
   }
   location.assign(`/?${fields}`);
 }
@@ -119,7 +131,7 @@ export function showSearchForm(container, fields) {
   }
   form.addEventListener('submit', (event) => {
     event.preventDefault();
-    submitSearch(form);
+    submitSearch(form, fields);
   });
   container.replaceChildren(form);
   // The back/forward cache restores the form as it was submitted, which is the next search.

@@ -5,7 +5,9 @@ import { formatValue } from './format.js';
 /** Returns one entry for each attribute, or for each element of an array. @param {TreeNode} node */
 function listAttributes({ span, scope, resource }) {
   return [span, scope, resource, ...span?.events ?? [], ...span?.links ?? []].flatMap((owner) => owner?.attributes ?? [])
-    .flatMap(({ key = '', value }) => (value?.arrayValue?.values ?? [value]).map((element) => ({ key, value: formatValue(element) })));
+    .flatMap(({ key = '', value }) => (value?.arrayValue?.values ?? [value]).map((element) => ({
+      key, value: formatValue(element), doubleValue: element?.doubleValue,
+    })));
 }
 
 /** @param {TreeNode} node */
@@ -37,7 +39,9 @@ function findTextMatches(nodes, text) {
     const [key, value] = [keyText, valueText].map(unquoteValue);
     const candidates = findSubstring(key).map((node) => ({ node, attributes: listAttributes(node).filter((attribute) => attribute.key === key) }));
     if (candidates.some(({ attributes }) => attributes.length > 0)) {
-      return candidates.filter(({ attributes }) => attributes.some((attribute) => valueText === '' || attribute.value === value)).map(({ node }) => node);
+      const number = value.trim() === '' ? NaN : Number(value); // The API's search writes 1e-7 as 0.0000001.
+      return candidates.filter(({ attributes }) => attributes.some((attribute) =>
+        valueText === '' || attribute.value === value || Object.is(attribute.doubleValue, number))).map(({ node }) => node);
     }
   }
   return findSubstring(unquoteValue(text));
