@@ -14,5 +14,6 @@ is the same as Helm's, so no check can tell them apart. The first fix allowed fo
 Stored settings are JSON and are not checked; patterns that were already joined stay until the operator replaces them.
 
 **Test.** `TestSettingsWithJoinedListElementsAreRefused`, `TestListElementWithSurplusIndentationIsRefused`, `TestCheckListsRefusesOnlyJoinedElements`.
+The remainder is the expected failure `TestMissingHyphenAfterALongListElementIsRefused`.
 
 **Cost.** Two more parses of each file; not measured. A list element that was wrapped on purpose must be put on one line.
