@@ -12,6 +12,7 @@ import (
 type call struct {
 	host, topic, scope []byte
 	port               int
+	urlPort            int // Replaces an absent port in the match with a declaration.
 	span               []byte
 
 	isInfrastructure bool // A database, DNS or broker operation that has no callee by its nature.
@@ -64,7 +65,7 @@ func readCall(source *otlp.Source, span []byte) call {
 		c.setAddress(peer)
 	}
 	if c.port == 0 && len(url) > 0 {
-		c.port = getURLPort(url, c.host)
+		c.urlPort = getURLPort(url, c.host)
 	}
 	return c
 }

@@ -38,3 +38,13 @@ func TestDeclaredPortMatchesThePortOfTheURL(t *testing.T) {
 		require.Equal(t, expected, actual, attributes)
 	}
 }
+
+func TestCallPortOmitsTheDefaultPortOfTheURL(t *testing.T) {
+	for attributes, expected := range map[string]uint16{
+		"url.full=http://ledger/pay": 0, "server.address=ledger url.full=https://ledger/pay": 0,
+		"url.full=http://ledger:8080/pay": 8080, "server.address=ledger server.port=80 url.full=http://ledger/pay": 80,
+	} {
+		source, span := encodeCall(t, attributes)
+		require.Equal(t, expected, GetCallPort(&source, span), attributes)
+	}
+}

@@ -87,7 +87,7 @@ func (m *Matcher) isDeclared(c *call) bool {
 }
 
 func (d *compiledDestination) matchesCall(c *call) bool {
-	return d.host.matchesPresentText(c.host) && (d.port == 0 || d.port == c.port) &&
+	return d.host.matchesPresentText(c.host) && (d.port == 0 || d.port == c.port || d.port == c.urlPort) &&
 		d.topic.matchesPresentText(c.topic) && d.scope.matchesPresentText(c.scope) &&
 		(!d.prefix.IsValid() || d.containsHost(c.host)) && (d.attribute == "" || d.matchesAttribute(c.span))
 }
