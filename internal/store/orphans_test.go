@@ -20,7 +20,7 @@ func TestPurgeRemovesWhatExpiredTracesHaveLeft(t *testing.T) {
 	for _, isWholeCopy := range []bool{true, false} {
 		t.Run(fmt.Sprint("whole_copy=", isWholeCopy), func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, Config{DisableCompression: true, DisableErasureCoding: isWholeCopy}, useSmallBlobs)
+			cluster := startCluster(t, Config{DisableCompression: true, DisableErasureCoding: isWholeCopy, Parity: 1}, useSmallBlobs)
 			shard, generator := cluster.getLeaderShard(), newTraceGenerator(largeBlockBytes)
 			first := generateOldTraces(generator, 2)
 			expired := []model.Revision{first[0], generator.generateNextRevision(first[0].Header)}
