@@ -42,8 +42,6 @@ func (t *Tracker) MayHaveMissed(host *Host, overwritten model.OverwrittenTrace) 
 // MayHaveExpiredMatch reports whether host may list a record that arrived in the late window of a key that IsTriggered has forgotten.
 func (t *Tracker) MayHaveExpiredMatch(host *Host) bool {
 	recent, isRecent := t.getRecentSilence(host)
-	if recent.from == never {
-		recent.from = t.history.termStart // The record has each host that was silent for longer.
-	}
-	return isRecent && recent.to-recent.from > MaxLag
+	// An unknown silence includes the time without a leader, which has no bound.
+	return isRecent && (recent.from == never || recent.to-recent.from > MaxLag)
 }

@@ -121,3 +121,26 @@ func TestLateSpanIsStoredIfItsHostReturnsAfterTheKeyHasExpired(t *testing.T) {
 		s.requireTrace(10*time.Second, "complete with 2 spans")
 	}
 }
+
+func TestLateSpanIsStoredIfTheLeaderDoesNotKnowTheSilenceOfItsHost(t *testing.T) {
+	const lateSpanAt = model.LateWindow - 5*time.Second
+	for seed := range uint64(8) { // The host lists the trace or reports it, at random.
+		s := newScheduleWithLateSpan(t, lateSpanAt)
+		late := s.simulatedRequest
+		s.runUntil(lateSpanAt - time.Second)
+		s.b.setConnected(false)
+		for range 45 { // No term lasts long enough to record the silence.
+			s.electLeader()
+			s.runFor(time.Second)
+		}
+		s.simulatedRequest = s.addRequest()
+		s.trigger("a") // The log expires its entries.
+		s.runFor(time.Second)
+		s.electLeader()
+		s.runFor(time.Second)
+		s.simulatedRequest, s.random = late, rand.New(rand.NewPCG(seed, 0))
+		s.b.traces[s.id[15]].pin = nil // An inexact match has no firm pin, and so sends no reminder.
+		s.b.setConnected(true)
+		s.requireTrace(10*time.Second, "complete with 2 spans")
+	}
+}

@@ -1,0 +1,8 @@
+# W142: a late span is discarded if its host returns just after an election
+
+- **Found by:** A model that tested the fix of [W86](bug-match-after-key-expiry.md) on the real programs and wrote none of the code.
+- **Symptom:** A cut-off host got a late span before `watched_until`. It returned after an outage of all coordinators and one more election. The trace stayed `complete` without the span.
+- **Cause:** If no leader had recorded the host's silence, `MayHaveExpiredMatch` measured it from the start of the term, and the match was taken for a false one.
+- **Fix:** An unknown silence counts as a long one, as it does in `MayHaveMissed`.
+- **Test:** `TestLateSpanIsStoredIfTheLeaderDoesNotKnowTheSilenceOfItsHost`.
+- **Cost:** For 30 s after an election, or after a host joins, each false match causes a read of the store. At most 8,192 wait. Not measured.
