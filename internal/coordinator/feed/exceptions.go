@@ -25,6 +25,7 @@ type exceptionCache map[exceptionsKey]*manifest.Exceptions
 
 type exceptionsKey struct {
 	since          time.Duration
+	exportWait     time.Duration
 	includeAwaited bool
 	declarations   *settings.Matcher
 }
@@ -43,7 +44,7 @@ func (t *Tracker) discardExceptions() {
 // GetExceptions returns the exceptions that can apply to a period from start on. They include an awaited host only
 // if includeAwaited is set and the host has not reached GetCurrentTime. A caller that does not set it has had zero from EstimateWait.
 func (t *Tracker) GetExceptions(start time.Duration, includeAwaited bool) *manifest.Exceptions {
-	return t.GetEdgeExceptions(start, includeAwaited, nil)
+	return t.GetEdgeExceptions(start, includeAwaited, nil, 0)
 }
 
 // GetCurrentTime returns a time up to which each host with no fault has answered the feed and reported its input.
@@ -51,11 +52,12 @@ func (t *Tracker) GetCurrentTime() time.Duration {
 	return t.summary.refreshedAt - t.summary.inputDelay - maxCurrentLag - t.GetInterval()
 }
 
-// GetEdgeExceptions is GetExceptions if declarations is nil. Otherwise the first model.LateWindow of the period only stands for
+// GetEdgeExceptions is GetExceptions if declarations is nil and exportWait is zero. With declarations the first model.LateWindow of the period only stands for
 // earlier attempts of an outside caller. Each of those entered through an edge service, so the hosts of those services prove that there
 // was none, and the history of any other host need only cover the rest of the period.
-func (t *Tracker) GetEdgeExceptions(start time.Duration, includeAwaited bool, declarations *settings.Matcher) *manifest.Exceptions {
-	key := exceptionsKey{(start - exceptionStep).Truncate(exceptionStep), includeAwaited, declarations}
+// exportWait is the least export wait of a silent host, for a trace that may have a span in an SDK that has not exported yet.
+func (t *Tracker) GetEdgeExceptions(start time.Duration, includeAwaited bool, declarations *settings.Matcher, exportWait time.Duration) *manifest.Exceptions {
+	key := exceptionsKey{(start - exceptionStep).Truncate(exceptionStep), exportWait, includeAwaited, declarations}
 	if start > 0 {
 		key.since = start.Truncate(exceptionStep)
 	}
@@ -75,7 +77,9 @@ func (t *Tracker) GetEdgeExceptions(start time.Duration, includeAwaited bool, de
 		if host == nil {
 			continue
 		}
+		firstIndex := len(list)
 		list = host.appendExceptions(list, key.since, includeAwaited && t.isLagging(host))
+		host.applyExportWait(list[firstIndex:], exportWait)
 		if declarations != nil && host.HistoryStart >= key.since && host.HistoryStart != never && !host.mayHaveEdgeService(declarations) {
 			list[len(list)-1].To -= model.LateWindow // The exception for the history is the last one.
 		}
@@ -86,6 +90,18 @@ func (t *Tracker) GetEdgeExceptions(start time.Duration, includeAwaited bool, de
 	}
 	t.exceptions[key] = manifest.NewExceptions(list)
 	return t.exceptions[key]
+}
+
+// applyExportWait starts the exceptions for the silence of h as early as if its own export wait were at least exportWait.
+func (h *Host) applyExportWait(exceptions []manifest.Exception, exportWait time.Duration) {
+	if exportWait <= h.ExportWait || h.HasLeft && !h.IsExpired {
+		return
+	}
+	for index := range exceptions {
+		if exception := &exceptions[index]; exception.Reason == model.ReasonUnreachable && exception.From != manifest.MaxTime {
+			exception.From = max(exception.From-(exportWait-h.ExportWait), never)
+		}
+	}
 }
 
 // ExplainAbsence returns why the host with this name may lack a record of a trace, or the empty reason.

@@ -85,3 +85,18 @@ func TestMessageAwaitsTheFirstExportToAnyHost(t *testing.T) {
 		s.requireTrace(2*time.Second, "complete with 2 spans")
 	}
 }
+
+func TestHostThatFallsSilentInTheExportWaitOfAMessageIsListed(t *testing.T) {
+	for _, isMessage := range []bool{true, false} {
+		s := newFixedSchedule(t, model.InputLibrary)
+		s.callHost(s.b, simulatedCall{isMessage: isMessage})
+		s.triggerAfterRequest()
+		s.runUntil(5 * time.Second)
+		s.d.setConnected(false)
+		if isMessage {
+			s.requireTrace(20*time.Second, "incomplete with 2 spans, d unreachable")
+			s.d.setConnected(true)
+		}
+		s.requireTrace(20*time.Second, "complete with 2 spans")
+	}
+}
