@@ -39,7 +39,7 @@ func (b *Buffer) getUnrequestedPath() string {
 	return filepath.Join(b.options.SpillDirectory, unrequestedFileName)
 }
 
-// recoverUnrequested pins the traces that the file lists for an earlier incarnation.
+// recoverUnrequested pins the traces that the file lists for an earlier incarnation, or continues the list of this one.
 func (b *Buffer) recoverUnrequested() {
 	content, err := filesystem.ReadPrefix(b.getUnrequestedPath(), int64(incarnationBytes+pin.MaxUnrequestedCount*traceIDBytes))
 	if err == nil && len(content) > 0 && len(content)%traceIDBytes != incarnationBytes {
@@ -48,10 +48,14 @@ func (b *Buffer) recoverUnrequested() {
 	if b.unrequested.content = content; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		b.options.Logger.Warn("the list of traces with unstored late spans is unreadable", "path", b.getUnrequestedPath(), "error", err)
 	}
-	if err != nil || len(content) == 0 || binary.LittleEndian.Uint64(content) == b.header.incarnation {
+	if err != nil || len(content) == 0 {
 		return
 	}
 	for id := range slices.Chunk(content[incarnationBytes:], traceIDBytes) {
+		if binary.LittleEndian.Uint64(content) == b.header.incarnation {
+			b.pins.RestoreUnrequested(model.TraceID(id))
+			continue
+		}
 		b.pins.PinLostTrace(model.TraceID(id))
 		b.feed.keyCache.AddTrace(model.TraceID(id).FeedKey())
 	}

@@ -105,3 +105,23 @@ func TestExitRightAfterADeliveryLeavesNoLateSpanListed(t *testing.T) {
 	}
 	require.Empty(t, f.loseBuffer())
 }
+
+func TestLateSpanOfATraceWhoseReleaseWasLostIsReported(t *testing.T) {
+	for _, hasRestart := range []bool{false, true} {
+		f := newFixture(t)
+		lateID, unchangedID, releasedID := makeTraceID(1), makeTraceID(2), makeTraceID(3)
+		for _, id := range []model.TraceID{lateID, unchangedID, releasedID} {
+			f.addVisit(id, 1, 1, 100)
+			f.feedTraces(id)
+			f.pinTrace(id)
+		}
+		f.addVisit(lateID, 2, 1, 100)
+		f.addVisit(releasedID, 2, 1, 100)
+		f.releaseReport(f.pinTrace(releasedID), true)
+		if f.runWithoutLeader(3); hasRestart {
+			f.restartBuffer()
+			f.runWithoutLeader(3)
+		}
+		require.Equal(t, []model.TraceID{lateID}, f.loseBuffer())
+	}
+}

@@ -141,6 +141,7 @@ func (t *Table) HandleRecord(id model.TraceID, late ring.LateRecord) {
 	if t.pinCount > 0 {
 		for index := range t.iterateSlots(id.Fingerprint()) {
 			t.markStale(index) // For another trace with this fingerprint, that only costs a read of the ring.
+			t.trackUpdate(id, index)
 		}
 	}
 	if late.IsLate {

@@ -21,6 +21,17 @@ func (t *Table) trackUnrequested(id model.TraceID, at summary.Time) {
 	}
 }
 
+// trackUpdate follows a record for the pin in slot index. The leader that knew the pin may have finished the trace with a release that
+// was lost. Most such traces are still being collected, so they leave half of MaxUnrequestedCount to the others.
+func (t *Table) trackUpdate(id model.TraceID, index uint32) {
+	if t.getSlot(index).hasAny(slotRequested|slotReminded) && len(t.unrequested) < MaxUnrequestedCount/2 {
+		t.trackUnrequested(id, t.Clock.Now)
+	}
+}
+
+// RestoreUnrequested tracks a trace that ListUnrequested returned in an earlier process of this incarnation.
+func (t *Table) RestoreUnrequested(id model.TraceID) { t.trackUnrequested(id, 0) }
+
 // TrackArrivalReport says that a report of an arrival was sent without a request. Only an answer shows that a leader has it.
 func (t *Table) TrackArrivalReport(id model.TraceID) { t.trackUnrequested(id, t.Clock.Now) }
 
