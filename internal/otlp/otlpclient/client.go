@@ -80,8 +80,9 @@ func New(endpoint string, headers []string) (*Client, error) {
 	return nil, fmt.Errorf("endpoint %q is not a URL with scheme http, https, grpc or grpcs", removeCredentials(endpoint))
 }
 
-// credentialsPattern matches the user information and the query of a URL, also of a malformed one.
-var credentialsPattern = regexp.MustCompile(`(?s)^(\w+://)?[^?]*@|\?.*`)
+// credentialsPattern matches the user information and the query of a URL, also of a malformed one. If a "?" precedes
+// the path and an "@" comes later, either may be part of a password, so only the scheme remains.
+var credentialsPattern = regexp.MustCompile(`(?s)^(\w+://)?(?:[^?/]*\?.*@.*|[^?]*@)|\?.*`)
 
 func removeCredentials(endpoint string) string {
 	return credentialsPattern.ReplaceAllString(endpoint, "$1")

@@ -29,3 +29,11 @@ func TestErrorsOmitCredentials(t *testing.T) {
 	require.ErrorContains(t, err, server.URL+"/v1/traces")
 	require.NotContains(t, err.Error(), "secret")
 }
+
+func TestErrorOmitsAPasswordWithAQuestionMark(t *testing.T) {
+	for _, endpoint := range []string{"https://user:secret?secret@host/", "user:secret?secret@host", "htps://host?key=secret@secret"} {
+		_, err := New(endpoint, nil)
+		require.ErrorContains(t, err, "is not a URL")
+		require.NotContains(t, err.Error(), "secret")
+	}
+}
