@@ -75,11 +75,11 @@ type callFailure struct {
 	hasUnsentError, hasPeer bool
 }
 
-// namesOtherDestination reports whether the error has a port, an IP address or a name that the destination cannot have.
+// namesOtherDestination reports whether the error has a message that is not known to fit the destination's port, IP address and name.
 func (f *callFailure) namesOtherDestination() bool {
 	match := nodeErrorTarget.FindSubmatch(f.message)
 	if match == nil || len(f.host) == 0 {
-		return false
+		return len(f.message) > 0
 	}
 	if name := match[3]; name != nil {
 		return !bytes.EqualFold(name, f.host)
