@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"go.opentelemetry.io/otel/propagation"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 	"github.com/dalmora-pay/retrace/sdk/retracehttp"
 )
 
@@ -92,4 +94,27 @@ func TestBaseTransportExpectsACalleeForEachAttemptThatIsNotKnownToFail(t *testin
 			h.checkCalls(t, test.expected...)
 		})
 	}
+}
+
+// A Transport with Dial reports no failed dial, so its attempt looks like a mirror that is still connecting.
+func TestFailoverAfterAnUnreportedRefusalExpectsOneCallee(t *testing.T) {
+	isControl := testutil.StartKnownIssue(t)
+	caller, callee := startHost(t, "caller"), startHost(t, "callee")
+	server := callee.serveHTTP(t, respondEmpty)
+	refusing := &http.Transport{DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		if !isControl {
+			ctx = context.Background()
+		}
+		return new(net.Dialer).DialContext(ctx, network, "127.0.0.1:0")
+	}}
+	base := baseTransportFunc(func(request *http.Request) (*http.Response, error) {
+		if response, err := (injectingTransport{refusing, caller.Propagator()}).RoundTrip(request.Clone(request.Context())); err == nil {
+			return response, nil
+		}
+		return injectingTransport{server.Client().Transport, caller.Propagator()}.RoundTrip(request.Clone(request.Context()))
+	})
+	require.NoError(t, sendRequest(t.Context(), retracehttp.NewTransport(caller.Provider, base), server))
+	calls := caller.agent.WaitForVisits().GetCalls()
+	require.Len(t, calls, 2)
+	require.True(t, slices.ContainsFunc(calls, func(call model.Call) bool { return call.Flags&model.CallNoCallee != 0 }), testutil.KnownIssue)
 }

@@ -43,7 +43,8 @@ def check_restart_after_message():
         for service in services:
             cluster.run_request(service, {})
         time.sleep(7)
-        trace_id = cluster.run_request(services[0], {"calls" if IS_CONTROL else "consumers": [{"url": services[1]["url"]}]})
+        plan = {"calls" if IS_CONTROL else "consumers": [{"url": services[1]["url"]}]}
+        trace_id = cluster.run_request(services[0], plan)
         cluster.wait_for_acceptance(cluster.agents[0], trace_id)
         if IS_CONTROL:
             cluster.wait_for_finished_trace(trace_id)
