@@ -196,6 +196,35 @@ At 260,000/s, the third run of `f6c4e16` and the first of `1a5d3fa` were invalid
 In the last three comparisons of `incident.yaml`, either 53,919 or 58,715 records never reached an agent. The higher count occurred in six of nine runs with the fixes and in none of
 nine of the release, and each time about 900 unaffected traces lacked a span instead of about 100. One more dropped export batch of the paused host would explain it; that is not confirmed.
 
+## Storms and cost on a host, at `1a1b108`
+
+Each run had `benchmarks`, `production.yaml` and two storms with a drain of 8 s. Only the runs of `1a1b108` ended with `incident.yaml`.
+
+| Scenario | Measure | `f6c4e16` | `1a1b108` |
+|---|---|---|---|
+| All | Wait for the hypervisor's CPUs, s | 17; 3; 2 | 2; 9; 135 |
+| `production.yaml` | Whole but `incomplete`, with `history_expired` | 0; 0; 0 | 1; 1; 1 |
+| | Coordinator CPU per trace, µs | 66; 63; 61 | 77; 82; 74 |
+| | Agent cores | 6.49; 6.29; 6.12 | 6.92; 7.17; 6.72 |
+| | Coordinator RSS, MB | 1,319; 1,304; 1,324 | 1,456; 1,475; 1,412 |
+| | Pin p99, ms | 268; 262; 262 | 268; 268; 262 |
+| `storm.yaml`, 260,000/s | Goodput | 143,368; 160,987; 150,942 | 134,158; 115,676; 150,627 |
+| | Accepted storm traces that are whole, % | 99.72; 99.996; 99.999 | 99.90; 99.62; 99.52 |
+| | Rare name complete, % | 99.789; 99.986; 99.996 | 99.833; 99.532; 99.626 |
+| | Coordinator CPU per trace, µs | 55; 55; 58 | 70; 77; 65 |
+| `storm.yaml`, 120,000/s | Complete | All; all; all | All; all; all |
+| | Coordinator CPU per trace, µs | 42; 40; 42 | 51; 56; 48 |
+| | Coordinator RSS, MB | 1,013; 1,004; 983 | 1,285; 1,309; 1,315 |
+| `incident.yaml` | Refused | | 459; 476; 15,373 |
+| | Unaffected storm requests that are whole, % | | 100; 100; 96.501 |
+| | Readable p50, ms | | 8,352; 8,187; 9,801 |
+| | Coordinator cores | | 5.89; 5.98; 7.12 |
+| Agent cores at 50 MB/s | Go library | 0.137; 0.127; 0.140 | 0.137; 0.140; 0.117 |
+| | With ten rules | 0.167; 0.157; 0.157 | 0.147; 0.157; 0.150 |
+| | OTLP/gRPC | 0.193; 0.200; 0.210 | 0.223; 0.203; 0.200 |
+| | With ten rules | 0.233; 0.247; 0.233 | 0.253; 0.263; 0.237 |
+| Go library, CPU ns per span | `Start`, 1 goroutine | 941; 891; 821 | 1,180; 1,023; 979 |
+
 ## Not measured
 
 The mixed fleet at 150,000/s, storms of 60 s, OTLP over HTTP, the history of a buffer, export, reads and a fleet of machines.
