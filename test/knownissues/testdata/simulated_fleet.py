@@ -25,7 +25,7 @@ def check_no_loss(report, *reasons):
 
 def check_overload_with_short_history():
     """The nodes share two cores, and hot hosts have about half a second of history. In the control no buffer wraps."""
-    settings = f"""warmup_s=2 duration_s=15 drain_s=6 fleet.hosts=12 fleet.services=8 fleet.hot_hosts=2
+    settings = f"""warmup_s=2 duration_s=15 drain_s=8 fleet.hosts=12 fleet.services=8 fleet.hot_hosts=2
         fleet.buffer_bytes={500_000_000 if IS_CONTROL else 24_000_000} background.wrap_s=0 background.hot_wrap_s=0
         classes.0.rate_per_s=2000 triggers.0.rate_per_s=300
         triggers.1.start_s=1 triggers.1.end_s=14 triggers.1.rate_per_s=50000"""
@@ -44,6 +44,14 @@ def check_drops_after_pause():
         faults.2.count=1 faults.2.at_s=4 faults.2.duration_s=11
         faults.3.at_s=6 faults.3.duration_s={1 if IS_CONTROL else 15}"""
     return check_no_loss(run_simulator("incident", settings, "--keep-priority", "--tick", "10ms"), "spans_dropped")
+
+
+def check_false_fingerprint_match():
+    """A storm of 750,000 traces, for which the machine needs 32 idle cores. The control has 14,000."""
+    settings = "warmup_s=3 duration_s=16 drain_s=14 faults.1.at_s=8 triggers.1.start_s=1 triggers.1.end_s=15"
+    report = run_simulator("production", settings + " triggers.1.rate_per_s=1000" * IS_CONTROL)
+    count = (report["whole_incomplete_reasons"] or {}).get("history_expired", {"count": 0})["count"]
+    return BUG if count else CORRECT, f"{count} whole traces list history_expired"
 
 
 run_named_scenario(globals(), needs_namespace=True)
