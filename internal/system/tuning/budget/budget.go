@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,6 +31,8 @@ type Budget struct {
 	limitBytes    int64
 	taskSlots     chan struct{}
 	readLiveBytes func() int64
+	// waitingReadCount counts the calls of Reserve that have not returned.
+	waitingReadCount atomic.Int64
 
 	mutex           sync.Mutex
 	released        chan struct{} // Closed at the next release. Nil while nothing waits.
@@ -74,6 +77,10 @@ func (b *Budget) reserveBytes(ctx context.Context, byteCount, exportBytes int64)
 	}
 	if byteCount > b.getHeapLimit() {
 		return nil, fmt.Errorf("%w: it needs %d bytes, which --memory-limit=%s never allows", ErrExhausted, byteCount, formatBytes(b.limitBytes))
+	}
+	if exportBytes == 0 {
+		b.waitingReadCount.Add(1)
+		defer b.waitingReadCount.Add(-1)
 	}
 	for {
 		released := b.tryReserve(byteCount, exportBytes)

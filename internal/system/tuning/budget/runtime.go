@@ -62,7 +62,7 @@ func NewForProcess(limitBytes int64, registry prometheus.Registerer) (*Budget, e
 	b.pacer.basePercent = debug.SetGCPercent(100)
 	debug.SetGCPercent(b.pacer.basePercent)
 	if b.pacer.basePercent > 0 {
-		go refreshLiveHeap(context.Background())
+		go b.refreshLiveHeap(context.Background())
 	}
 	addGauge := func(name, help string, getBytes func() int64) {
 		options := prometheus.GaugeOpts{Name: "retrace_coordinator_memory_" + name, Help: help}
