@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestMemoryLoadFallsAfterABurstWithoutAllocation(t *testing.T) {
@@ -29,7 +30,7 @@ func TestMemoryLoadFallsAfterABurstWithoutAllocation(t *testing.T) {
 }
 
 func TestWaitingReadShortensTheIntervalAfterASlowCycle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		const cycleCost = 4 * time.Second
 		b := New(MinLimitBytes)
 		b.readLiveBytes = func() int64 { return MinLimitBytes / 2 }
