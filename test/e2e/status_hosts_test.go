@@ -3,6 +3,7 @@ package e2e
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"testing"
@@ -149,19 +150,36 @@ func testReturningHost(t *testing.T, coordinatorFlags ...string) {
 func testRepeatedTrigger(t *testing.T) {
 	fleet := startStockFleet(t)
 	expected := map[client.TraceID]string{fleet.exportRequest(t): client.StatusComplete, fleet.exportCaller(t): client.StatusIncomplete}
+	// The triggers of continuousID never stop, so it has a status only if they do not postpone it.
+	continuousID, hasContinuousStatus := fleet.exportRequest(t), false
 	var triggerTime time.Time
+	triggersEndAt := time.Now().Add(32500 * time.Millisecond) // The export wait of a later trigger outlasts the 40 s of the first.
 	testutil.WaitUntil(t, "a search shows the status of each trace", func() bool {
 		if time.Since(triggerTime) >= 4*time.Second {
+			triggerTrace(t, fleet.Agents[0], continuousID, "slow")
 			for id := range expected {
-				triggerTrace(t, fleet.Agents[0], id, "slow")
+				if time.Now().Before(triggersEndAt) {
+					triggerTrace(t, fleet.Agents[0], id, "slow")
+				}
 			}
 			triggerTime = time.Now()
 		}
 		page, err := fleet.Coordinators[0].Client.ListTraces(t.Context(), client.Query{})
-		return err == nil && len(page.Traces) == len(expected) &&
-			!slices.ContainsFunc(page.Traces, func(summary client.Summary) bool { return summary.Status != expected[summary.TraceID] })
+		if err != nil {
+			return false
+		}
+		actual := map[client.TraceID]string{}
+		for _, summary := range page.Traces {
+			if summary.TraceID != continuousID {
+				actual[summary.TraceID] = summary.Status
+			} else if summary.Status != client.StatusCollecting {
+				hasContinuousStatus = true
+			}
+		}
+		return hasContinuousStatus && maps.Equal(expected, actual)
 	})
 	for id, expectedStatus := range expected {
-		require.Equal(t, expectedStatus, waitForTrace(t, fleet.Coordinators[0], id).Status)
+		trace := waitForTrace(t, fleet.Coordinators[0], id)
+		require.Equal(t, expectedStatus, trace.Status, "missing: %+v", trace.Missing)
 	}
 }
