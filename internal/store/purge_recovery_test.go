@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,7 +49,13 @@ func TestPurgeKeepsTheParityOfStoredTraces(t *testing.T) {
 	require.NoError(t, err)
 	blob := shard.getCatalog().ListBlobs()[0]
 	require.Positive(t, blob.Generation)
-	require.Len(t, blob.Fragments, blob.DataCount+2)
+	// If the restarted node is not writable yet, the blob has more parity on fewer nodes.
+	countByNode := map[string]int{}
+	for _, stored := range blob.Fragments {
+		countByNode[stored.Node]++
+	}
+	counts := slices.Sorted(maps.Values(countByNode))
+	require.Equal(t, blob.DataCount, len(blob.Fragments)-counts[len(counts)-1]-counts[len(counts)-2], "fragments after the loss of two nodes")
 }
 
 func TestPurgeAfterALossDoesNotChangeTheLossVersion(t *testing.T) {
