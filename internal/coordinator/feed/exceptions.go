@@ -52,10 +52,14 @@ func (t *Tracker) GetCurrentTime() time.Duration {
 	return t.summary.refreshedAt - t.summary.inputDelay - maxCurrentLag - t.GetInterval()
 }
 
-// GetEdgeExceptions is GetExceptions if declarations is nil and exportWait is zero. With declarations the first model.LateWindow of the period only stands for
-// earlier attempts of an outside caller. Each of those entered through an edge service, so the hosts of those services prove that there
-// was none, and the history of any other host need only cover the rest of the period.
-// exportWait is the least export wait of a silent host, for a trace that may have a span in an SDK that has not exported yet.
+// GetEdgeExceptions is GetExceptions with two independent adjustments, for edge requests and for traces with a message.
+//
+// declarations is not nil for an edge request. The first model.LateWindow of its period only stands for earlier attempts of an
+// outside caller. Each of those entered through an edge service, so the hosts of those services prove that there was none, and
+// the history of any other host need only cover the rest of the period.
+//
+// exportWait is positive for a trace with a message, whose consumer may be a stock SDK that has not exported yet. The exceptions
+// of a silent host then start as early as if its own export wait were at least exportWait.
 func (t *Tracker) GetEdgeExceptions(start time.Duration, includeAwaited bool, declarations *settings.Matcher, exportWait time.Duration) *manifest.Exceptions {
 	key := exceptionsKey{(start - exceptionStep).Truncate(exceptionStep), exportWait, includeAwaited, declarations}
 	if start > 0 {

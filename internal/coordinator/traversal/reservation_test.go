@@ -102,14 +102,17 @@ func TestLateSpanThatIsOverwrittenWhileItsHostMissesTheRenewalIsListed(t *testin
 	}
 }
 
-func TestLateSpanIsStoredIfItsHostReturnsAfterTheKeyHasExpired(t *testing.T) {
+// requireLateSpanAfterKeyExpiry disconnects a host just before its late span, and reconnects it after the key of the trace has
+// expired. runOutage advances the schedule by 45 s in between.
+func requireLateSpanAfterKeyExpiry(t *testing.T, runOutage func(s *fixedSchedule)) {
+	t.Helper()
 	const lateSpanAt = model.LateWindow - 5*time.Second
 	for seed := range uint64(8) { // The host lists the trace or reports it, at random.
 		s := newScheduleWithLateSpan(t, lateSpanAt)
 		late := s.simulatedRequest
 		s.runUntil(lateSpanAt - time.Second)
 		s.b.setConnected(false)
-		s.runFor(45 * time.Second)
+		runOutage(s)
 		s.simulatedRequest = s.addRequest()
 		s.trigger("a") // The log expires its entries.
 		s.runFor(time.Second)
@@ -122,25 +125,15 @@ func TestLateSpanIsStoredIfItsHostReturnsAfterTheKeyHasExpired(t *testing.T) {
 	}
 }
 
+func TestLateSpanIsStoredIfItsHostReturnsAfterTheKeyHasExpired(t *testing.T) {
+	requireLateSpanAfterKeyExpiry(t, func(s *fixedSchedule) { s.runFor(45 * time.Second) })
+}
+
 func TestLateSpanIsStoredIfTheLeaderDoesNotKnowTheSilenceOfItsHost(t *testing.T) {
-	const lateSpanAt = model.LateWindow - 5*time.Second
-	for seed := range uint64(8) { // The host lists the trace or reports it, at random.
-		s := newScheduleWithLateSpan(t, lateSpanAt)
-		late := s.simulatedRequest
-		s.runUntil(lateSpanAt - time.Second)
-		s.b.setConnected(false)
+	requireLateSpanAfterKeyExpiry(t, func(s *fixedSchedule) {
 		for range 45 { // No term lasts long enough to record the silence.
 			s.electLeader()
 			s.runFor(time.Second)
 		}
-		s.simulatedRequest = s.addRequest()
-		s.trigger("a") // The log expires its entries.
-		s.runFor(time.Second)
-		s.electLeader()
-		s.runFor(time.Second)
-		s.simulatedRequest, s.random = late, rand.New(rand.NewPCG(seed, 0))
-		s.b.traces[s.id[15]].pin = nil // An inexact match has no firm pin, and so sends no reminder.
-		s.b.setConnected(true)
-		s.requireTrace(10*time.Second, "complete with 2 spans")
-	}
+	})
 }
