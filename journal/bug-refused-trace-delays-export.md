@@ -16,7 +16,7 @@ attempts, because otherwise a short overload would list every trace as refused. 
 gets the retries of up to 16 more requests from each shard.
 
 **Further cases,** found by a model that tested this fix and wrote none of the code. A trace with HTTP 400 held a slot through two backoffs (A36). Its
-three attempts now have none (`TestInvalidTracesGetNoBackoff`).
+three attempts now have none (`TestFailingTracesDelayNoOtherTrace`).
 
 A trace with HTTP 500 held a slot for about 0.2 s, so 180 of them delayed a valid one by 25 s. Dropping its backoffs would list every trace as refused in a
 short outage. Its retries now run outside the slots, one trace at a time for each of up to 16 requests, and lose their backoffs once the destination accepts

@@ -18,21 +18,28 @@ import (
 // With backoffs for each trace, this export would exceed testutil.Timeout.
 func TestFailingTracesDelayNoOtherTrace(t *testing.T) {
 	t.Parallel()
-	const failingTraceCount = 1000
-	source, destination := newTestSource(), startDestination(t, func(spans []receivedSpan) int {
-		if hasRejectedSpan(spans) {
-			return http.StatusInternalServerError
-		}
-		return http.StatusOK
-	})
-	for index := range failingTraceCount {
-		source.addRevision(model.TraceID{1, byte(index >> 8), byte(index)}, model.StatusComplete, "rejected")
+	for _, statusCode := range []int{http.StatusBadRequest, http.StatusInternalServerError} {
+		t.Run(http.StatusText(statusCode), func(t *testing.T) {
+			t.Parallel()
+			const failingTraceCount = 1000
+			source, destination := newTestSource(), startDestination(t, func(spans []receivedSpan) int {
+				if hasRejectedSpan(spans) {
+					return statusCode
+				}
+				return http.StatusOK
+			})
+			for index := range failingTraceCount {
+				source.addRevision(model.TraceID{1, byte(index >> 8), byte(index)}, model.StatusComplete, "rejected")
+			}
+			source.addRevision(model.TraceID{2}, model.StatusComplete, "later")
+			source.exportAll(t, destination.url)
+			requireEqual(t, destination.describeSpans(), []string{"later"})
+			require.Len(t, source.ListRefusals(), failingTraceCount)
+			if statusCode == http.StatusInternalServerError {
+				require.False(t, slices.ContainsFunc(source.ListRefusals(), func(refusal catalog.Refusal) bool { return !refusal.IsQueued }))
+			}
+		})
 	}
-	source.addRevision(model.TraceID{2}, model.StatusComplete, "later")
-	source.exportAll(t, destination.url)
-	requireEqual(t, destination.describeSpans(), []string{"later"})
-	require.Len(t, source.ListRefusals(), failingTraceCount)
-	require.False(t, slices.ContainsFunc(source.ListRefusals(), func(refusal catalog.Refusal) bool { return !refusal.IsQueued }))
 }
 
 func TestShardWithUncommittedRequestsHoldsNoReadSlotInALargeSegment(t *testing.T) {

@@ -3,7 +3,6 @@ package export
 import (
 	"context"
 	"log/slog"
-	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -99,25 +98,6 @@ func TestPartlyResentTraceStaysQueuedAndRepeatsNoSpan(t *testing.T) {
 			require.Equal(t, catalog.Refusals{refusal}, source.ListRefusals())
 		})
 	}
-}
-
-// With a backoff for each trace, this export would exceed testutil.Timeout.
-func TestInvalidTracesGetNoBackoff(t *testing.T) {
-	t.Parallel()
-	const invalidTraceCount = 1000
-	source, destination := newTestSource(), startDestination(t, func(spans []receivedSpan) int {
-		if hasRejectedSpan(spans) {
-			return http.StatusBadRequest
-		}
-		return http.StatusOK
-	})
-	for index := range invalidTraceCount {
-		source.addRevision(model.TraceID{1, byte(index >> 8), byte(index)}, model.StatusComplete, "rejected")
-	}
-	source.addRevision(model.TraceID{2}, model.StatusComplete, "later")
-	source.exportAll(t, destination.url)
-	requireEqual(t, destination.describeSpans(), []string{"later"})
-	require.Len(t, source.ListRefusals(), invalidTraceCount)
 }
 
 func TestShardWithUncommittedRequestsHoldsNoReadSlot(t *testing.T) {
