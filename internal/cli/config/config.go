@@ -120,7 +120,7 @@ func applyYAML(flags *pflag.FlagSet, content []byte) error {
 		}
 		lineByName[name] = key.Line
 	}
-	return yamlfile.ListCheck{IsList: func(key string, _ *yaml.Node) bool { return listKeys[key] }, AllowsWrapping: true}.CheckText(content)
+	return yamlfile.ListCheck{IsList: func(key string, _ *yaml.Node) bool { return listKeys[key] }}.CheckText(content)
 }
 
 // parseMapping returns alternating keys and values. An empty document has none.

@@ -3,7 +3,6 @@ package yamlfile
 import (
 	"fmt"
 	"regexp"
-	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -12,9 +11,6 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// wrapColumn is the column after which Helm's toYaml wraps a scalar.
-const wrapColumn = 80
-
 var lineBreakPattern = regexp.MustCompile(`\r\n?|\n`)
 
 // ListCheck finds a list in which YAML joins two lines into one element, as it does in a ">" block and after an indentation error.
@@ -22,8 +18,6 @@ var lineBreakPattern = regexp.MustCompile(`\r\n?|\n`)
 type ListCheck struct {
 	// IsList selects the top-level entries to check, with all scalars below them.
 	IsList func(key string, value *yaml.Node) bool
-	// AllowsWrapping accepts a line break after wrapColumn, for a file that Helm may have written.
-	AllowsWrapping bool
 }
 
 // CheckText returns an error that names the first such list.
@@ -47,8 +41,8 @@ func (c ListCheck) CheckText(text []byte) error {
 			continue
 		}
 		if node := c.findFoldedScalar(value, unfolded.Content[index+1]); node != nil {
-			return fmt.Errorf(`line %d: %s: YAML joins its lines with spaces: write each element on one line, in a "|" block or after "- " at equal indentation`,
-				node.Line, key)
+			return fmt.Errorf(`line %d: %s: YAML joins its lines with spaces: write each element on one line, in a "|" block or after "- " at equal indentation`+
+				` (if a Helm chart wrote the file, upgrade the chart)`, node.Line, key)
 		}
 	}
 	return nil
@@ -68,23 +62,11 @@ func (c ListCheck) findFoldedScalar(node, unfolded *yaml.Node) *yaml.Node {
 	}
 	previous := ""
 	for line := range strings.SplitSeq(unfolded.Value, "\n") {
-		isWrapped := c.AllowsWrapping && node.Style&yaml.FoldedStyle == 0 && node.Column+measureSourceWidth(previous, node.Style) > wrapColumn
-		isContinued := (isWrapped || strings.HasSuffix(previous, ",")) && !strings.HasPrefix(line, "- ")
+		isContinued := strings.HasSuffix(previous, ",") && !strings.HasPrefix(line, "- ")
 		if previous != "" && line != "" && !isContinued {
 			return node
 		}
 		previous = strings.TrimSpace(line)
 	}
 	return nil
-}
-
-// measureSourceWidth returns the length of line with the quotes and escapes of style.
-func measureSourceWidth(line string, style yaml.Style) int {
-	switch {
-	case style&yaml.DoubleQuotedStyle != 0:
-		return len(strconv.QuoteToASCII(line))
-	case style&yaml.SingleQuotedStyle != 0:
-		return len(line) + strings.Count(line, "'") + 1
-	}
-	return len(line)
 }
