@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
@@ -152,8 +154,10 @@ func (s *Shard) findRequiredPosition(state *catalog.Catalog, id model.TraceID, p
 		pack, _ := current.FindPackAt(traces[0].firstPosition)
 		return pack.Position
 	}
+	// A read that only waited for the index, or that the shard's closure interrupted, does not show that the trace is unreadable.
+	isInconclusive := s.ctx.Err() != nil || errors.Is(err, index.ErrBehind) && s.checkIndexProgress() == nil
 	// An unreadable trace stays pending, so it delays the expiry only for the retention of its trigger.
-	if pack, _ := state.FindPackAt(pagePosition); err != nil && s.hasTriggerSince(id, s.clock.getTime().Add(-s.node.config.Retention).UnixMicro()) {
+	if pack, _ := state.FindPackAt(pagePosition); isInconclusive || err != nil && s.hasTriggerSince(id, s.clock.getTime().Add(-s.node.config.Retention).UnixMicro()) {
 		return pack.Position
 	}
 	return math.MaxInt64

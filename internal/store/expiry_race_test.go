@@ -137,3 +137,15 @@ func TestNewLeaderMergesASplitHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestExpiryKeepsAPendingTraceWhileTheIndexIsBehind(t *testing.T) {
+	t.Parallel()
+	cluster := startHistoryCluster(t, new(int64))
+	state, shard := cluster.storeSealedSpan("a"), cluster.getLeaderShard()
+	cluster.setPendingTrigger(historyTraceID, model.Trigger{}) // As for a late span, which extends no retention.
+	command, err := cluster.write(newTraceGenerator(500).generateTraces(1)...)
+	require.NoError(t, err)
+	shard.stopTasks()
+	cluster.commit(command)
+	require.Zero(t, shard.limitExpiry(state, state.EndPosition))
+}
