@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os/signal"
 	"regexp"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -18,6 +20,7 @@ import (
 func newNodeCommand(name, summary string, run func(context.Context, *slog.Logger, *prometheus.Registry) error) *cobra.Command {
 	var logLevel, logFormat string
 	command := newCommand(name, summary, func(command *cobra.Command, _ []string) error {
+		signal.Ignore(syscall.SIGPIPE) // Go otherwise ends the process at a write to standard error after its reader has exited.
 		if err := config.Apply(command.Flags()); err != nil {
 			return err
 		}
