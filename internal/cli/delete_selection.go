@@ -91,13 +91,16 @@ func (filter attributeFilter) matchTrace(protobuf []byte) (matchLevel, error) {
 	return slices.Min(append(levels, matchCertain)), err
 }
 
-// hasOperation reports whether a TracesData message has an entry span with the Service and the Operation of query.
-func hasOperation(protobuf []byte, query client.Query) (found bool, err error) {
+// hasOperation reports whether a TracesData message has an entry span of the Service of query whose redacted name may be the
+// Operation of query. With includesExactName, an equal name counts too.
+func hasOperation(protobuf []byte, query client.Query, includesExactName bool) (found bool, err error) {
 	service, operation := parseSearchValue(query.Service), parseSearchValue(query.Operation)
 	err = otlp.ScanRequest(protobuf, func(source *otlp.Source, _ model.TraceID, span []byte) {
 		var fields otlp.SpanFields
-		found = found || otlp.ScanSpan(span, &fields) == nil && fields.IsEntry() &&
-			string(fields.Name) == operation && string(otlp.GetServiceName(source)) == service
+		if !found && otlp.ScanSpan(span, &fields) == nil && fields.IsEntry() && string(otlp.GetServiceName(source)) == service {
+			level := compareValue(string(fields.Name), operation)
+			found = level == matchPossible || level == matchCertain && includesExactName
+		}
 	})
 	return found, err
 }
@@ -162,7 +165,7 @@ func selectByQuery(ctx context.Context, apiClient *client.Client, query client.Q
 		query.Attributes = nil
 		err = s.scanTraces(ctx, query, progressOutput, s.filter.matchTrace)
 	}
-	if err == nil && s.hasTruncatedList {
+	if err == nil && query.Operation != "" {
 		err = s.scanForOperation(ctx, query, progressOutput)
 	}
 	for id, level := range s.levels {
@@ -185,12 +188,13 @@ func (s *traceSelector) describeProgress() string {
 	return fmt.Sprintf("Read the spans of %d traces, back to %s", s.scannedCount.Load(), time.UnixMicro(s.reachedUnixMicro.Load()).UTC().Format(time.RFC3339))
 }
 
-// scanForOperation adds each trace whose spans have the operation of query as a possible match.
+// scanForOperation adds each trace that may have the operation of query, although no search has listed it, as a possible match.
 func (s *traceSelector) scanForOperation(ctx context.Context, query client.Query, progressOutput io.Writer) error {
 	candidates := query
 	candidates.Operation, candidates.MaxDuration = "", 0 // Another span of the service may exceed MaxDuration.
+	includesExactName := s.hasTruncatedList
 	return s.scanTraces(ctx, candidates, progressOutput, func(protobuf []byte) (matchLevel, error) {
-		if found, err := hasOperation(protobuf, query); !found {
+		if found, err := hasOperation(protobuf, query, includesExactName); !found {
 			return matchNone, err
 		}
 		level, err := s.filter.matchTrace(protobuf)
