@@ -6,4 +6,3 @@
 - **Fix:** If a `?` precedes the path and an `@` follows it, the error has only the scheme.
 - **Test:** `TestErrorOmitsAPasswordWithAQuestionMark`.
 - **Cost:** That error does not name the host.
-- **Limit:** A token in the path is still shown.

@@ -24,6 +24,7 @@ import (
 
 const (
 	exportMethod           = "/opentelemetry.proto.collector.trace.v1.TraceService/Export"
+	defaultPath            = "/v1/traces"
 	maxResponseBytes       = 64 << 10
 	writeBufferBytes       = 256 << 10
 	maxIdleConnectionCount = 256
@@ -32,6 +33,7 @@ const (
 // Client is safe for concurrent use.
 type Client struct {
 	url         string
+	publicURL   string // The part of url that errors may show.
 	headers     metadata.MD
 	httpClient  *http.Client
 	connections *connectionPool           // Nil for OTLP/HTTP.
@@ -58,9 +60,12 @@ func New(endpoint string, headers []string) (*Client, error) {
 	case err != nil || target.Host == "":
 	case target.Scheme == "http" || target.Scheme == "https":
 		if strings.Trim(target.Path, "/") == "" {
-			target.Path = "/v1/traces"
+			target.Path = defaultPath
 		}
-		client.url = target.String()
+		client.url, client.publicURL = target.String(), target.Scheme+"://"+target.Host
+		if target.Path == defaultPath { // Another path may hold a token.
+			client.publicURL += defaultPath
+		}
 		transport := http.DefaultTransport.(*http.Transport).Clone()
 		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 		client.httpClient = &http.Client{
@@ -80,12 +85,12 @@ func New(endpoint string, headers []string) (*Client, error) {
 	return nil, fmt.Errorf("endpoint %q is not a URL with scheme http, https, grpc or grpcs", removeCredentials(endpoint))
 }
 
-// credentialsPattern matches the user information and the query of a URL, also of a malformed one. If a "?" precedes
-// the path and an "@" comes later, either may be part of a password, so only the scheme remains.
-var credentialsPattern = regexp.MustCompile(`(?s)^(\w+://)?(?:[^?/]*\?.*@.*|[^?]*@)|\?.*`)
+// credentialsPattern matches the user information, the path and the query of a URL, also of a malformed one. If an "@" follows
+// a "/" or a "?", any part may belong to a password or a token, so only the scheme remains.
+var credentialsPattern = regexp.MustCompile(`(?s)^(\w+://)?(?:.*?[/?].*@.*|.*@)?([^/?]*).*`)
 
 func removeCredentials(endpoint string) string {
-	return credentialsPattern.ReplaceAllString(endpoint, "$1")
+	return credentialsPattern.ReplaceAllString(endpoint, "$1$2")
 }
 
 // Send makes one attempt to deliver an ExportTraceServiceRequest. It returns the count of spans that a partial
@@ -116,7 +121,7 @@ func (client *Client) sendHTTP(ctx context.Context, body []byte) ([]byte, error)
 	response, err := client.httpClient.Do(request)
 	if err != nil {
 		if failure, isURLError := errors.AsType[*url.Error](err); isURLError { // The status and the log show the error.
-			failure.URL = removeCredentials(failure.URL)
+			failure.URL = client.publicURL
 		}
 		return nil, err
 	}

@@ -31,8 +31,25 @@ func TestErrorsOmitCredentials(t *testing.T) {
 }
 
 func TestErrorOmitsAPasswordWithAQuestionMark(t *testing.T) {
-	for _, endpoint := range []string{"https://user:secret?secret@host/", "user:secret?secret@host", "htps://host?key=secret@secret"} {
+	for _, endpoint := range []string{"https://user:secret?secret@host/", "user:secret?secret@host", "htps://host?key=secret@secret", "https://user:secret/a?secret@host"} {
 		_, err := New(endpoint, nil)
+		require.ErrorContains(t, err, "is not a URL")
+		require.NotContains(t, err.Error(), "secret")
+	}
+}
+
+func TestErrorsOmitATokenInThePath(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer server.Close()
+	for _, path := range []string{"/receiver/secret", "/secret/v1/traces", "/secret@secret/secret", "/v1/traces/secret"} {
+		client, err := New(server.URL+path, nil)
+		require.NoError(t, err)
+		_, err = client.Send(t.Context(), nil)
+		client.Close()
+		require.ErrorContains(t, err, server.URL)
+		require.NotContains(t, err.Error(), "secret")
+
+		_, err = New("htps://host"+path, nil)
 		require.ErrorContains(t, err, "is not a URL")
 		require.NotContains(t, err.Error(), "secret")
 	}
