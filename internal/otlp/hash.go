@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -9,8 +10,8 @@ import (
 )
 
 // HashContent returns a hash of a span and its source that is the same for every encoder. Encoders differ in the order
-// of fields, and in whether they write a field that has its default value. The plug-ins also omit the entity references
-// of a resource, which only group its attributes.
+// of fields, in the bits of a NaN, and in whether they write a field that has its default value. The plug-ins also omit the entity
+// references of a resource, which only group its attributes.
 func HashContent(source *Source, span []byte) uint64 {
 	return hashWords(hashMessage(source.Resource, schema.ResourceSpans, 0), hashMessage(source.Scope, schema.ScopeSpans, 0), hashMessage(span, schema.Span, 0))
 }
@@ -34,6 +35,8 @@ func hashMessage(data []byte, message schema.Type, depth int) (sum uint64) {
 		switch {
 		case valueType == schema.EntityRef:
 			value = 0
+		case valueType == schema.Double && math.IsNaN(math.Float64frombits(value)):
+			value = math.Float64bits(math.NaN())
 		case valueType.IsMessage():
 			value = hashMessage(f.bytes, valueType, depth+1)
 		case len(f.bytes) > 0:
