@@ -6,6 +6,11 @@ groups:
         for: 3m
         labels: {severity: critical}
         annotations: {summary: "Triggers get no answer. Run `retrace status` and look for a shard without a leader."}
+      - alert: RetraceCoordinatorDown
+        expr: up == 0 and on (job, instance) present_over_time(retrace_coordinator_links[7d])
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Coordinator {{ $labels.instance }} does not answer, so its shards have one replica fewer. Run `retrace status`."}
       - alert: RetraceStoredDataLost
         expr: max by (shard) (retrace_store_lost_bytes) > 0 or min by (shard) (min_over_time(retrace_store_missing_bytes[5m])) > 0
         labels: {severity: critical}

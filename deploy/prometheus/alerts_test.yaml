@@ -100,3 +100,16 @@ tests:
         exp_alerts:
           - exp_labels: {instance: new, shard: "0", severity: warning}
             exp_annotations: {summary: new has lacked segments of shard 0 for 30 minutes.}
+  - interval: 1m
+    input_series:
+      - {series: 'up{instance="dead",job="retrace"}', values: 1x4 0x15}
+      - {series: 'retrace_coordinator_links{instance="dead",job="retrace"}', values: 2x4 stale}
+      - {series: 'up{instance="running",job="retrace"}', values: 1x20}
+      - {series: 'retrace_coordinator_links{instance="running",job="retrace"}', values: 2x4 1x15}
+      - {series: 'up{instance="agent",job="retrace"}', values: 1x4 0x15}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: RetraceCoordinatorDown
+        exp_alerts:
+          - exp_labels: {instance: dead, job: retrace, severity: critical}
+            exp_annotations: {summary: "Coordinator dead does not answer, so its shards have one replica fewer. Run `retrace status`."}
