@@ -19,14 +19,19 @@ A search lists a trace that has no page left from its index row. The tests in lo
 **Failed attempt.** A purge took a listed loss for one that its own index locates, and so left a deleted trace's bytes in it. `TestS3Damage` caught that now and then, and
 `TestPurgeRemovesALostSegmentThatTheLeaderHasNotIndexed` always does. The purge now removes such a range whole.
 
-**What remains.** The trace is still 404 if every index of the lost range is gone, or in a `rebuilt` shard whose survivor never had it. The surviving disks are then byte for byte those of a cluster that
-never accepted the trigger, and 404 is the only correct answer there. Answering `storage_lost` for every unknown ID would be wrong for nearly all of them. Agents forget a trace once it is stored and its late window ends.
+**With `--store s3`,** the bucket still holds the segments that a `rebuilt` or `recreated` shard has no commit of, and the shard deleted them as uncommitted. A recovery raises the term by at least 65,536, so the
+catalog shows where commits may be lost. The leader now imports the segments in such a gap like a damaged backup, and deletes each object after that import has committed. The bucket does not show which segments
+were committed or that none is missing, so each of those traces is `incomplete` with an unconfirmed `storage_lost`, which a restore ends. Logged deletions are left out, at any age.
+`TestForcedRecoveryKeepsTheTracesThatOnlyTheBucketHolds` fails without the fix. `TestSegmentsInTheBucketOutliveAForcedRecovery` covers merged and corrupt objects, a new leader, a new collection and a deletion.
 
-Two copies can survive in part of these cases, and neither is used:
+That costs one listing for each gap and term, and none in a shard that was never recovered. After such a recovery, purges and the removal of expired objects wait for the import. Its traces are exported again, and their retention starts again. Not timed.
+Committing the old segments in place was rejected without being built: it must precede the first write, and the pending triggers in the log would not match them.
 
-| Copy | Why not |
-|---|---|
-| An agent's watch of the trace | It ends with the late window, usually before an operator forces a recovery. It cannot tell a lost trace from a deleted one, so triggering it again would widen X14. |
-| With `--store s3`, the segments beyond the survivor's catalog | Not built. The rebuilt shard deletes them as uncommitted. They would have to be set aside before the recovery, and merged like a backup. |
+**What remains.** The trace is still 404 if every index of the lost range is gone, or without a bucket in a `rebuilt` shard whose survivor never had it. No fix exists for that: the surviving disks are byte for byte those of a cluster that
+never accepted the trigger, and 404 is the only correct answer there. Answering `storage_lost` for every unknown ID would be wrong for nearly all of them.
+An agent's watch of the trace ends with the late window, usually before an operator forces a recovery. It cannot tell a lost trace from a deleted one, so triggering it again would widen X14.
 
-**Open.** No fix of the rest was built. test/knownissues has an expected failure.
+The import from a bucket skips a trace that is too large to merge, and a batch that fails for `--min-retention` plus an hour. It logs both. It also ends if the leader changes after the last pack from before the recovery has expired,
+because the remaining objects then look like expired ones.
+
+**Open.** test/knownissues has an expected failure.

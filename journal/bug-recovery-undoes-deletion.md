@@ -27,4 +27,4 @@ C received no message in either, so every recovery gives the same result for bot
 | Send deletions to the agents | An agent has no durable disk, and would give every host the power to delete traces. |
 | Hide every trace after a recovery | It loses what the recovery is for. |
 
-**Open.** No fix of the rest was built. test/knownissues has an expected failure.
+**Open.** No fix of the rest exists, by the argument above. test/knownissues has an expected failure.

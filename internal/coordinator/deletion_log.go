@@ -150,6 +150,11 @@ func (n *Node) fetchDeletions(ctx context.Context) (tombstones []catalog.Tombsto
 	return tombstones, bucketErr
 }
 
+// FetchTombstones implements store.Coordinator.
+func (h replicaHost) FetchTombstones(ctx context.Context) ([]catalog.Tombstone, error) {
+	return h.node.fetchDeletions(ctx)
+}
+
 // RepeatDeletions deletes the traces that a forced recovery has made readable again. It is idempotent.
 func (n *Node) RepeatDeletions(ctx context.Context) error {
 	tombstones, bucketErr := n.fetchDeletions(ctx)

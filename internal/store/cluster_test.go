@@ -102,6 +102,7 @@ func (c *testCluster) waitForConnections() {
 			if c.config.Backend == BackendS3 {
 				return replica.node.CheckBackend() == nil
 			}
+			replica.node.holders.Poll(replica.node.ctx) // Otherwise the count can include the previous address of a restarted node.
 			return replica.node.holders.CountWritable() == len(running)
 		})
 	}
@@ -280,6 +281,10 @@ func (r *testReplica) ListPendingTraces(int) []model.TraceID {
 }
 
 func (*testReplica) LogTombstones([]catalog.Tombstone) error { return nil }
+
+func (r *testReplica) FetchTombstones(ctx context.Context) ([]catalog.Tombstone, error) {
+	return r.node.ListDeletionsInBucket(ctx, "test")
+}
 
 func (r *testReplica) GetReplicas() (replicas []Replica) {
 	r.cluster.mutex.Lock()

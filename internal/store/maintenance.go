@@ -48,7 +48,11 @@ func (s *Shard) startMaintenance() {
 }
 
 func (s *Shard) maintainBackend(state *catalog.Catalog) error {
-	isLeading := s.IsLeading()
+	term := s.group.GetLeadingTerm()
+	if err := s.salvageSegments(term); err != nil {
+		return err
+	}
+	isLeading := term != 0 && s.group.GetLeadingTerm() == term
 	maintainErr := s.backend.Maintain(s.ctx, state, isLeading)
 	isErased, err := s.backend.ErasePages(s.ctx, state, isLeading)
 	if isErased {

@@ -11,6 +11,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -48,6 +49,8 @@ type Coordinator interface {
 	ListPendingTraces(shard int) []model.TraceID
 	// LogTombstones makes tombstones durable outside the shard, for Shard.RepeatDeletions.
 	LogTombstones(tombstones []catalog.Tombstone) error
+	// FetchTombstones returns the latest deletion of each trace that the bucket or a running coordinator has logged.
+	FetchTombstones(ctx context.Context) ([]catalog.Tombstone, error)
 }
 
 // Node holds what the shards of one coordinator share.
@@ -62,6 +65,9 @@ type Node struct {
 	scrubReader scrub.Reader
 	mux         *http.ServeMux
 	carryPermit *semaphore.Weighted // See carryBudget.
+
+	// salvagePermit limits the memory of importSalvagedPages to that of one shard.
+	salvagePermit *semaphore.Weighted
 
 	// Start sets these.
 	coordinator Coordinator
@@ -87,7 +93,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 	node := &Node{
 		config: config, name: nodeName, network: network, mux: mux, scrubReader: scrub.NewReader(), taskGroup: newTaskGroup(logger), metrics: newMetrics(registry),
 		packBytes: config.getPackBytes(), maintenanceInterval: 300 * time.Millisecond, minSlowDelay: 250 * time.Millisecond,
-		measureDisk: filesystem.GetUsage, shards: make(map[string]*Shard), carryPermit: semaphore.NewWeighted(1),
+		measureDisk: filesystem.GetUsage, shards: make(map[string]*Shard), carryPermit: semaphore.NewWeighted(1), salvagePermit: semaphore.NewWeighted(1),
 	}
 	if config.Backend == BackendS3 {
 		var err error

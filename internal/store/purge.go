@@ -61,6 +61,9 @@ func (s *Shard) Purge(ctx context.Context) (silentNodes []string, err error) {
 		}
 	}
 	if err == nil {
+		err = s.waitForSalvage(ctx, term)
+	}
+	if err == nil {
 		silentNodes, err = s.waitForErasure(ctx, term)
 	}
 	var silentHolders []string

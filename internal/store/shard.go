@@ -77,6 +77,7 @@ type Shard struct {
 	capacity    capacity
 	blobs       *erasure.Shard
 	purger      purger
+	salvager    salvager
 	importMutex sync.Mutex
 
 	historyGuard   historyGuard

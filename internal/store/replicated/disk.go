@@ -192,7 +192,7 @@ func (d *disk) scanPack(id catalog.PackID, limitRate readLimiter) (valid catalog
 		if limitRate != nil {
 			input = limitRate(file)
 		}
-		valid, err = segment.ScanValidExtents(input, d.logID, id)
+		valid, err = segment.ScanValidExtents(input, segment.Location{LogID: d.logID, Pack: id})
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return nil, err

@@ -133,15 +133,15 @@ func discardWithChecksum(input *bufio.Reader, byteCount uint64) (sum uint32, err
 	return sum, nil
 }
 
-// ScanValidExtents is FindValidExtents for a whole pack, of which it holds only scanBufferBytes. With an error, it returns the segments before it.
-func ScanValidExtents(pack io.ReaderAt, logID uint64, id catalog.PackID) (valid catalog.ExtentSet, err error) {
+// ScanValidExtents is FindValidExtents for bytes of which it holds only scanBufferBytes. With an error, it returns the segments before it.
+func ScanValidExtents(data io.ReaderAt, start Location) (valid catalog.ExtentSet, err error) {
 	const scanBufferBytes = 1 << 20
 	input, offset := bufio.NewReaderSize(nil, scanBufferBytes), int64(0)
 	seekTo := func(target int64) {
-		input.Reset(io.NewSectionReader(pack, target, MaxBytes))
+		input.Reset(io.NewSectionReader(data, target-start.Offset, MaxBytes))
 		offset = target
 	}
-	for seekTo(0); ; {
+	for seekTo(start.Offset); ; {
 		if _, err := input.Peek(HeaderBytes); errors.Is(err, io.EOF) {
 			return valid, nil
 		} else if err != nil {
@@ -154,7 +154,7 @@ func ScanValidExtents(pack io.ReaderAt, logID uint64, id catalog.PackID) (valid 
 		}
 		var header Header
 		if distance == 0 {
-			if header, err = DecodeHeader(buffered); err != nil || header.Location != (Location{logID, id, offset}) {
+			if header, err = DecodeHeader(buffered); err != nil || header.Location != (Location{start.LogID, start.Pack, offset}) {
 				distance = len(magic)
 			}
 		}

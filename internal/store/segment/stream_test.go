@@ -41,7 +41,7 @@ func TestScanOfAPackFindsExactlyItsUndamagedSegments(t *testing.T) {
 			}
 			pack = append(pack, data...)
 		}
-		actual, err := ScanValidExtents(bytes.NewReader(pack), 1, id)
+		actual, err := ScanValidExtents(bytes.NewReader(pack), Location{LogID: 1, Pack: id})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, "seed %d", seed)
 	}

@@ -1,0 +1,152 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/history"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/s3"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+)
+
+// A forced recovery from an older log loses the commits of segments that are still in the bucket. The leader merges them like a
+// damaged backup before the back end may delete them. Nothing shows which of them were committed, or that none is missing, so
+// their traces are incomplete.
+const (
+	// minRecoveryTermGap is the least increase of the term in a recovery that can lose commits. See recoveryTermGap in package raftgroup.
+	minRecoveryTermGap = 1 << 16
+	salvagedDetail     = "a forced recovery lost the record of this trace, and its spans were found in the bucket"
+)
+
+// salvager is the progress of a leader. Only the task that maintains the back end uses the fields other than finishedTerm.
+type salvager struct {
+	finishedTerm atomic.Uint64
+
+	term   uint64
+	ranges []s3.UncommittedRange // Those that remain in term.
+	// deletionTimes is nil until the first batch needs it. The times are in Unix microseconds.
+	deletionTimes map[model.TraceID]int64
+}
+
+// listRecoveryGaps returns the parts of the log in which a forced recovery may have lost commits. It omits one that directly follows an
+// expired pack and precedes a live one, because the objects in it may have expired too.
+func listRecoveryGaps(state *catalog.Catalog, leadingTerm uint64) (gaps []s3.UncommittedRange) {
+	var previous catalog.Pack
+	addGap := func(endTerm uint64) {
+		if endTerm >= previous.ID.Term+minRecoveryTermGap {
+			gaps = append(gaps, s3.UncommittedRange{First: previous.ID, Offset: previous.Length, EndTerm: endTerm})
+		}
+	}
+	for index, pack := range state.ListPacks() {
+		if index > 0 || state.StartPosition == 0 {
+			addGap(pack.ID.Term)
+		}
+		previous = pack
+	}
+	if previous.ID != state.LatestID { // It has expired.
+		previous = catalog.Pack{ID: state.LatestID, Length: segment.MaxBytes}
+	}
+	addGap(leadingTerm)
+	return gaps
+}
+
+// salvageSegments returns nil once the leader of term may delete the objects that its catalog rules out.
+func (s *Shard) salvageSegments(term uint64) error {
+	bucket, isS3 := s.backend.(*s3.Backend)
+	if !isS3 || term == 0 || s.salvager.finishedTerm.Load() == term {
+		return nil
+	}
+	if s.salvager.term != term {
+		state := s.getCatalog()
+		if s.group.GetLeadingTerm() != term { // The catalog has every commit of the earlier terms only if it is from this one.
+			return errNotLeading
+		}
+		s.salvager.term, s.salvager.ranges, s.salvager.deletionTimes = term, listRecoveryGaps(state, term), nil
+	}
+	for len(s.salvager.ranges) > 0 {
+		if err := bucket.Salvage(s.ctx, s.salvager.ranges[0], func(pages []segment.Page) error { return s.importSalvagedPages(term, pages) }); err != nil {
+			return fmt.Errorf("merge the segments that a forced recovery left in the bucket: %w", err)
+		}
+		s.salvager.ranges = s.salvager.ranges[1:]
+	}
+	s.salvager.deletionTimes = nil
+	s.salvager.finishedTerm.Store(term)
+	return nil
+}
+
+// waitForSalvage waits until the bucket has no uncommitted segment that awaits salvageSegments.
+func (s *Shard) waitForSalvage(ctx context.Context, term uint64) error {
+	if s.node.bucket == nil || term < minRecoveryTermGap {
+		return nil
+	}
+	return s.waitInTerm(ctx, term, func() bool { return s.salvager.finishedTerm.Load() == term })
+}
+
+// importSalvagedPages gives up on the traces that it cannot import in time, because the purges and the removal of expired objects wait for it.
+func (s *Shard) importSalvagedPages(term uint64, pages []segment.Page) error {
+	pages, err := s.prepareSalvagedPages(pages)
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(s.node.config.MinRetention + purgeDelay) // The size cap refuses an import for up to MinRetention.
+	var failure error
+	err = s.waitInTerm(s.ctx, term, func() bool {
+		if failure = s.node.salvagePermit.Acquire(s.ctx, 1); failure != nil {
+			return false
+		}
+		defer s.node.salvagePermit.Release(1)
+		var result ImportResult
+		if result, failure = s.Import(s.ctx, pages, ImportOptions{IsRepair: true}); failure == nil {
+			for _, id := range result.TooLargeIDs {
+				s.logger.Error("trace is too large for --memory-limit to be merged with its spans in the bucket", "trace_id", id)
+			}
+			pages = slices.DeleteFunc(pages, func(page segment.Page) bool { // Those that remain are being collected.
+				return !slices.Contains(result.DamagedIDs, page.Header.TraceID) || slices.Contains(result.TooLargeIDs, page.Header.TraceID)
+			})
+		}
+		return len(pages) == 0 || time.Now().After(deadline)
+	})
+	if err == nil && len(pages) > 0 {
+		s.logger.Error("traces in the bucket were not merged after a forced recovery", "trace_count", len(pages), "error", failure)
+	}
+	return errors.Join(err, s.ctx.Err())
+}
+
+// prepareSalvagedPages returns one page for each trace, which is finished and has a storage loss. It omits the revisions of deleted traces,
+// because RepeatDeletions passes over an old deletion of a trace that the catalog lacks.
+func (s *Shard) prepareSalvagedPages(pages []segment.Page) (prepared []segment.Page, err error) {
+	if s.salvager.deletionTimes == nil {
+		tombstones, err := s.node.coordinator.FetchTombstones(s.ctx)
+		if err != nil {
+			return nil, err
+		}
+		s.salvager.deletionTimes = make(map[model.TraceID]int64)
+		for _, tombstone := range tombstones {
+			s.salvager.deletionTimes[tombstone.TraceID] = tombstone.DeletedAtUnixMicro
+		}
+	}
+	ids, histories := groupRevisions(slices.DeleteFunc(pages, func(page segment.Page) bool {
+		deletedAt, isDeleted := s.salvager.deletionTimes[page.Header.TraceID]
+		return page.Header.Revision == discardedRevision ||
+			isDeleted && page.Header.AcceptedAtUnixMicro < deletedAt+(tombstoneLifetime-maxLeaderClockSkew).Microseconds()
+	}))
+	for _, id := range ids {
+		revisions := histories[id]
+		err := history.MarkStorageLoss(&revisions[len(revisions)-1], history.PossibleLoss, salvagedDetail)
+		if err == nil && revisions[len(revisions)-1].Header.Status == model.StatusCollecting {
+			revisions, err = history.AppendUnfinishedMarker(revisions)
+		}
+		if err != nil {
+			s.logger.Error("trace in the bucket has an invalid manifest", "trace_id", id, "error", err)
+			continue
+		}
+		prepared = append(prepared, segment.Page{Revision: revisions[len(revisions)-1], Earlier: revisions[:len(revisions)-1]})
+	}
+	return prepared, nil
+}
