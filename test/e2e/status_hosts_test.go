@@ -3,7 +3,6 @@ package e2e
 import (
 	"flag"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"testing"
@@ -149,37 +148,34 @@ func testReturningHost(t *testing.T, coordinatorFlags ...string) {
 // Triggers within the export wait of each other keep one of them pending. The earlier ones still get a finished revision.
 func testRepeatedTrigger(t *testing.T) {
 	fleet := startStockFleet(t)
-	expected := map[client.TraceID]string{fleet.exportRequest(t): client.StatusComplete, fleet.exportCaller(t): client.StatusIncomplete}
-	// The triggers of continuousID never stop, so it has a status only if they do not postpone it.
-	continuousID, hasContinuousStatus := fleet.exportRequest(t), false
+	wholeID, partialID := fleet.exportRequest(t), fleet.exportCaller(t)
+	expected := map[client.TraceID]string{wholeID: client.StatusComplete, partialID: client.StatusIncomplete}
+	startTime := time.Now()
 	var triggerTime time.Time
-	triggersEndAt := time.Now().Add(32500 * time.Millisecond) // The export wait of a later trigger outlasts the 40 s of the first.
 	testutil.WaitUntil(t, "a search shows the status of each trace", func() bool {
 		if time.Since(triggerTime) >= 4*time.Second {
-			triggerTrace(t, fleet.Agents[0], continuousID, "slow")
 			for id := range expected {
-				if time.Now().Before(triggersEndAt) {
-					triggerTrace(t, fleet.Agents[0], id, "slow")
-				}
+				triggerTrace(t, fleet.Agents[0], id, "slow")
 			}
 			triggerTime = time.Now()
 		}
 		page, err := fleet.Coordinators[0].Client.ListTraces(t.Context(), client.Query{})
-		if err != nil {
-			return false
-		}
-		actual := map[client.TraceID]string{}
-		for _, summary := range page.Traces {
-			if summary.TraceID != continuousID {
-				actual[summary.TraceID] = summary.Status
-			} else if summary.Status != client.StatusCollecting {
-				hasContinuousStatus = true
-			}
-		}
-		return hasContinuousStatus && maps.Equal(expected, actual)
+		return err == nil && len(page.Traces) == len(expected) &&
+			!slices.ContainsFunc(page.Traces, func(summary client.Summary) bool { return summary.Status != expected[summary.TraceID] })
 	})
-	for id, expectedStatus := range expected {
-		trace := waitForTrace(t, fleet.Coordinators[0], id)
-		require.Equal(t, expectedStatus, trace.Status, "missing: %+v", trace.Missing)
-	}
+
+	// The last trigger may still be in its export wait when the status of the first is due (H12). A read then has exactly this entry.
+	const statusDeadline = 39500 * time.Millisecond
+	pendingTriggerEntry := client.Missing{Host: "agent-0", Reason: "still_running", Detail: "the hosts have not verified a later trigger yet"}
+	var trace *client.Trace
+	testutil.WaitUntil(t, "the last trigger is verified", func() bool {
+		trace = waitForTrace(t, fleet.Coordinators[0], wholeID)
+		return time.Since(startTime) < statusDeadline || !slices.Equal(trace.Missing, []client.Missing{pendingTriggerEntry})
+	})
+	require.NoError(t, checkComplete(trace, 2, 1))
+
+	trace = waitForTrace(t, fleet.Coordinators[0], partialID)
+	require.Equal(t, client.StatusIncomplete, trace.Status)
+	isUnresolvedCall := func(missing client.Missing) bool { return missing.Reason == "call_unresolved" }
+	require.True(t, slices.ContainsFunc(trace.Missing, isUnresolvedCall), "missing: %+v", trace.Missing)
 }
