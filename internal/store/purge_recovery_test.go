@@ -21,7 +21,7 @@ import (
 func (c *testCluster) readBackupPages() (ids []model.TraceID, err error) {
 	shard := c.getLeaderShard()
 	for _, pack := range shard.getCatalog().ListPacks() {
-		chunk, err := shard.ReadBackupChunk(c.t.Context(), BackupRange{pack.ID, catalog.Extent{End: pack.Length}})
+		chunk, err := shard.ReadBackupChunk(c.t.Context(), BackupRange{Pack: pack.ID, Extent: catalog.Extent{End: pack.Length}})
 		if err != nil {
 			return nil, err
 		}
@@ -49,7 +49,7 @@ func TestPurgeKeepsTheParityOfStoredTraces(t *testing.T) {
 	require.NoError(t, err)
 	blob := shard.getCatalog().ListBlobs()[0]
 	require.Positive(t, blob.Generation)
-	// If the restarted node is not writable yet, the blob has more parity on fewer nodes.
+	require.Len(t, blob.Fragments, blob.DataCount+2)
 	countByNode := map[string]int{}
 	for _, stored := range blob.Fragments {
 		countByNode[stored.Node]++
