@@ -8,7 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
 
 // readTimeout bounds one request to a shard, including the transfer of a large trace.
@@ -32,7 +34,23 @@ var (
 func (r *replica) waitForReadIndex(ctx context.Context) error { return r.group.WaitForReadIndex(ctx) }
 
 func (r *replica) searchTraces(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
-	return r.store.SearchWithin(ctx, query, r.node.config.Budget)
+	return r.store.SearchWithin(ctx, query, r.node.config.Budget, pendingTraces{r.State})
+}
+
+// pendingTraces implements store.PendingTraces.
+type pendingTraces struct{ *shard.State }
+
+func (p pendingTraces) GetStatus(revisions []model.Revision) model.Status {
+	header := &revisions[len(revisions)-1].Header
+	triggers := p.GetTriggers(header.TraceID)
+	if len(triggers) == 0 {
+		return header.Status
+	}
+	status, err := assembly.GetStatus(model.StoredTrace{Pending: triggers, Revisions: revisions})
+	if err != nil { // A read reports the damaged manifest. It must not fail the search for other traces.
+		return header.Status
+	}
+	return status
 }
 
 func (r *replica) getEndPosition(context.Context, struct{}) (int64, error) {

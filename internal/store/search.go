@@ -29,12 +29,13 @@ var scratchPool = sync.Pool{New: func() any { return new(table.Scratch) }}
 
 // Search returns the latest header of each trace whose latest revision matches, in the order of model.Query.After.
 func (s *Shard) Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
-	return s.runSearch(ctx, query, nil, slices.Clip)
+	return s.runSearch(ctx, query, nil, nil, slices.Clip)
 }
 
 // SearchWithin is Search with the processors and the memory of limits. Its headers have only the terms of selectSummaryTerms.
-func (s *Shard) SearchWithin(ctx context.Context, query model.Query, limits *budget.Budget) ([]model.TraceHeader, error) {
-	return s.runSearch(ctx, query, limits, selectSummaryTerms)
+// Unless pending is nil, it supplies the status that the query selects and that the headers have.
+func (s *Shard) SearchWithin(ctx context.Context, query model.Query, limits *budget.Budget, pending PendingTraces) ([]model.TraceHeader, error) {
+	return s.runSearch(ctx, query, limits, pending, selectSummaryTerms)
 }
 
 // selectSummaryTerms returns a copy without attributes and operations, of which one trace may have megabytes.
@@ -50,11 +51,13 @@ func selectSummaryTerms(terms model.Terms) (selected model.Terms) {
 // GetEndPosition returns this shard's element of model.Query.EndPositions.
 func (s *Shard) GetEndPosition() int64 { return s.getCatalog().EndPosition }
 
-func (s *Shard) runSearch(ctx context.Context, query model.Query, limits *budget.Budget, selectTerms func(model.Terms) model.Terms) ([]model.TraceHeader, error) {
+func (s *Shard) runSearch(
+	ctx context.Context, query model.Query, limits *budget.Budget, pending PendingTraces, selectTerms func(model.Terms) model.Terms,
+) ([]model.TraceHeader, error) {
 	if query.Limit <= 0 || query.Limit > MaxSearchLimit {
 		query.Limit = MaxSearchLimit
 	}
-	search := searcher{shard: s, query: &query, limits: limits, selectTerms: selectTerms, minAcceptedAt: math.MinInt64, maxAcceptedAt: math.MaxInt64}
+	search := searcher{shard: s, query: &query, limits: limits, pending: pending, selectTerms: selectTerms, minAcceptedAt: math.MinInt64, maxAcceptedAt: math.MaxInt64}
 	if !query.From.IsZero() {
 		search.minAcceptedAt = query.From.UnixMicro()
 	}
@@ -70,6 +73,9 @@ func (s *Shard) runSearch(ctx context.Context, query model.Query, limits *budget
 		if search.endPosition = state.EndPosition; s.number < len(query.EndPositions) {
 			search.endPosition = query.EndPositions[s.number]
 		}
+		if err := search.searchPending(ctx); err != nil {
+			return err
+		}
 		return search.searchPacks(ctx, state.ListPacks())
 	})
 	if err != nil {
@@ -83,8 +89,9 @@ type searcher struct {
 	shard                        *Shard
 	query                        *model.Query
 	limits                       *budget.Budget
-	minAcceptedAt, maxAcceptedAt int64 // Both are inclusive.
-	hasLoss                      bool  // See catalog.Catalog.HasLoss.
+	pending                      PendingTraces // May be nil.
+	minAcceptedAt, maxAcceptedAt int64         // Both are inclusive.
+	hasLoss                      bool          // See catalog.Catalog.HasLoss.
 	reader                       traceReader
 	selectTerms                  func(model.Terms) model.Terms
 	endPosition                  int64               // See model.Query.EndPositions.
@@ -193,13 +200,27 @@ func (s *searcher) addCandidates(ctx context.Context, candidates []candidate) er
 	if err != nil {
 		return err
 	}
-	var largestBytes int64
 	for index, match := range candidates {
 		pages[index] = slices.DeleteFunc(pages[index], s.isBeyondEnd)
 		if count := len(pages[index]); count > 0 && pages[index][count-1].Position != match.position && !s.isLost(pages[index][count-1]) && !s.matchesEarlierHeads() {
 			pages[index] = nil
 		}
-		largestBytes = max(largestBytes, countWorkingBytes(pages[index]))
+	}
+	return s.runReadTask(ctx, pages, func() (err error) {
+		for index := 0; err == nil && index < len(candidates) && s.fitsPage(candidates[index].cursor); index++ {
+			if len(pages[index]) > 0 {
+				err = s.addCandidate(ctx, candidates[index], pages[index])
+			}
+		}
+		return err
+	})
+}
+
+// runReadTask calls read with the memory for the largest element of pages, each of which has the pages of one trace.
+func (s *searcher) runReadTask(ctx context.Context, pages [][]index.Location, read func() error) error {
+	var largestBytes int64
+	for _, locations := range pages {
+		largestBytes = max(largestBytes, countWorkingBytes(locations))
 	}
 	if largestBytes > maxUnreservedBytes {
 		release, err := s.limits.Reserve(ctx, largestBytes)
@@ -215,14 +236,7 @@ func (s *searcher) addCandidates(ctx context.Context, candidates []candidate) er
 	if s.shard.backend.GetReadConcurrency() > 1 { // The pages are remote, so reading them takes no processor.
 		limits = nil
 	}
-	return limits.RunTask(ctx, func() (err error) {
-		for index := 0; err == nil && index < len(candidates) && s.fitsPage(candidates[index].cursor); index++ {
-			if len(pages[index]) > 0 {
-				err = s.addCandidate(ctx, candidates[index], pages[index])
-			}
-		}
-		return err
-	})
+	return limits.RunTask(ctx, read)
 }
 
 func (s *searcher) isBeyondEnd(location index.Location) bool {
@@ -253,18 +267,32 @@ func (s *searcher) addCandidate(ctx context.Context, match candidate, locations 
 		s.addLostTrace(match, trace.lostRevision.Header)
 		return nil
 	}
-	last := len(trace.pages) - 1
-	for last >= 0 && !s.hasAllTerms(&trace.pages[last].Header) {
-		last--
+	if row := s.findLastRow(&trace); row != nil && s.query.GetCursor(row) == match.cursor {
+		return s.addTrace(&trace, row)
 	}
-	if last < 0 || s.query.GetCursor(&trace.pages[last].Header) != match.cursor {
-		return err
+	return err
+}
+
+// findLastRow returns the header of the last page of trace that has the terms of the query, or nil.
+func (s *searcher) findLastRow(trace *tracePages) *model.TraceHeader {
+	for index := len(trace.pages) - 1; index >= 0; index-- {
+		if row := &trace.pages[index].Header; s.hasAllTerms(row) {
+			return row
+		}
 	}
+	return nil
+}
+
+// addTrace adds trace with the sort key of row, if it matches.
+func (s *searcher) addTrace(trace *tracePages, row *model.TraceHeader) error {
 	revisions, err := trace.listRevisions()
 	if err == nil {
 		// Paging requires the sort key of the row, which differs for a history with several heads.
-		header, row := &revisions[len(revisions)-1].Header, &trace.pages[last].Header
+		header := &revisions[len(revisions)-1].Header
 		header.AcceptedAtUnixMicro, header.StartUnixNano, header.EndUnixNano = row.AcceptedAtUnixMicro, row.StartUnixNano, row.EndUnixNano
+		if s.pending != nil {
+			header.Status = s.pending.GetStatus(revisions)
+		}
 		s.addIfMatching(header)
 	}
 	return err

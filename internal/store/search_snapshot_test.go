@@ -37,7 +37,7 @@ func TestSearchResultsHoldNoAttributeTerms(t *testing.T) {
 		header.Terms = append(header.Terms, makePaymentTerm(number)...)
 	}
 	cluster.storeSegments(1, stored...)
-	results, err := cluster.getLeaderShard().SearchWithin(t.Context(), model.Query{Terms: makePaymentTerm(1999)}, nil)
+	results, err := cluster.getLeaderShard().SearchWithin(t.Context(), model.Query{Terms: makePaymentTerm(1999)}, nil, nil)
 	require.NoError(t, err)
 	require.Len(t, results, 1)
 	require.Less(t, cap(results[0].Terms), 1024)

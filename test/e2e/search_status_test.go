@@ -8,20 +8,34 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
-	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
+// The index has the status complete throughout. A read has collecting, and incomplete from 40 s on.
 func TestSearchHasTheStatusOfAContinuouslyTriggeredTrace(t *testing.T) {
-	isControl := testutil.StartKnownIssue(t)
 	cluster := startCluster(t, localcluster.Options{Coordinators: 1})
 	reader := cluster.Coordinators[0].Client
 	id := submitTrace(t, cluster, buildTraces(newTraceID(), "web", testSpan{name: "root", id: 1}))
-	// The read reports a status from 40 s on, although later triggers are pending.
-	for startTime := time.Now(); !isControl && time.Since(startTime) < 45*time.Second; time.Sleep(250 * time.Millisecond) {
-		triggerTrace(t, cluster.Agents[0], id, "test")
+	waitForTrace(t, cluster.Coordinators[0], id)
+	readTrace := func() *client.Trace {
+		trace, err := reader.GetTrace(newWaitContext(t), id)
+		require.NoError(t, err)
+		return trace
 	}
-	trace := waitForTrace(t, cluster.Coordinators[0], id)
-	page, err := reader.ListTraces(newWaitContext(t), client.Query{Status: trace.Status})
-	require.NoError(t, err)
-	require.Len(t, page.Traces, 1, testutil.KnownIssue)
+	comparedCounts := map[string]int{}
+	for startTime := time.Now(); time.Since(startTime) < 45*time.Second; time.Sleep(250 * time.Millisecond) {
+		triggerTrace(t, cluster.Agents[0], id, "test")
+		before, listed := readTrace(), map[string]string{}
+		for _, status := range []string{"", client.StatusCollecting, client.StatusComplete, client.StatusIncomplete} {
+			page, err := reader.ListTraces(newWaitContext(t), client.Query{Status: status})
+			require.NoError(t, err)
+			for _, summary := range page.Traces {
+				listed[status] += summary.Status
+			}
+		}
+		if after := readTrace(); after.Status == before.Status && after.Revision == before.Revision {
+			require.Equal(t, map[string]string{"": before.Status, before.Status: before.Status}, listed, "results by the status in the query")
+			comparedCounts[before.Status]++
+		}
+	}
+	t.Logf("comparisons by status: %v", comparedCounts)
 }

@@ -69,6 +69,8 @@ func (c *recordingCatalog) Restore(snapshot []byte) error {
 	return nil
 }
 
+func (c *recordingCatalog) GetEndPosition() int64 { return 0 }
+
 func TestShardStateOfVersion1Opens(t *testing.T) {
 	restoredID, finishedID, firstID, secondID := model.TraceID{1}, model.TraceID{2}, model.TraceID{3}, model.TraceID{4}
 	encodedTrigger := slices.Concat([]byte{1}, encodeString("slow"), encodeString("c1"), []byte{1}, encodeUint64(1000))

@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
@@ -25,11 +26,11 @@ func newPendingSet() *pendingSet {
 	return &pendingSet{newPendingTable(), map[model.TraceID][]model.Trigger{}, newSourceTable()}
 }
 
-func (p *pendingSet) applySubmissions(submissions []Submission, triggerIndex uint64, now time.Duration) {
+func (p *pendingSet) applySubmissions(submissions []Submission, triggerIndex uint64, now time.Duration, finishedBefore int64) {
 	forEachPrefetched(&p.entries, submissions, func(s *Submission) model.TraceID { return s.TraceID }, func(s *Submission, hash uint32) {
 		index, found := p.entries.findSlot(s.TraceID, hash)
 		if !found {
-			p.entries.insertEntry(index, pendingEntry{hash, p.sources.addReference(s.Trigger), s.TraceID, triggerIndex, now, s.Trigger.AcceptedAtUnixMicro, now})
+			p.entries.insertEntry(index, pendingEntry{hash, p.sources.addReference(s.Trigger), s.TraceID, triggerIndex, now, s.Trigger.AcceptedAtUnixMicro, now, finishedBefore})
 			return
 		}
 		entry := &p.entries.slots[index]
@@ -62,7 +63,8 @@ func (p *pendingSet) applyCompletions(completions []Completion) {
 			p.entries.removeEntry(index)
 			delete(p.triggerLists, c.TraceID)
 		} else if found {
-			p.entries.slots[index].pendingSince = p.entries.slots[index].triggeredAt
+			entry := &p.entries.slots[index]
+			entry.pendingSince, entry.finishedBefore = entry.triggeredAt, math.MaxInt64
 		}
 	})
 	if slotCount := len(p.entries.slots); slotCount >= 2*minShrinkCount && p.entries.count < slotCount/16 {
@@ -109,7 +111,7 @@ func readPendingSet(reader *codec.Reader) *pendingSet {
 	for range reader.ReadCount(len(model.TraceID{})) {
 		id, triggerIndex, triggeredAt := reader.ReadTraceID(), reader.ReadUvarint(), reader.ReadDuration()
 		for range reader.ReadCount(1) {
-			p.applySubmissions([]Submission{{id, readTrigger(reader, &previous)}}, triggerIndex, triggeredAt)
+			p.applySubmissions([]Submission{{id, readTrigger(reader, &previous)}}, triggerIndex, triggeredAt, math.MaxInt64)
 		}
 	}
 	return p

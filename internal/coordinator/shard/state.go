@@ -26,6 +26,8 @@ type Catalog interface {
 	Apply(index, term uint64, command []byte)
 	Snapshot() ([]byte, error)
 	Restore(snapshot []byte) error
+	// GetEndPosition returns the position in the store's log that follows every committed revision.
+	GetEndPosition() int64
 }
 
 // PendingTrace is a trace with unfinished triggers.
@@ -44,6 +46,8 @@ type PendingTrace struct {
 type State struct {
 	catalog   Catalog
 	shardTime atomic.Int64 // The event loop reads it on each tick, and must not wait for Apply.
+	// endPosition is the last result of Catalog.GetEndPosition. Only the writer uses it.
+	endPosition int64
 
 	mutex    sync.RWMutex
 	pending  *pendingSet
@@ -61,6 +65,7 @@ func NewState(catalog Catalog) *State {
 func (s *State) Apply(index, term uint64, command *Command) {
 	if len(command.StoreCommand) > 0 {
 		s.catalog.Apply(index, term, command.StoreCommand)
+		s.endPosition = s.catalog.GetEndPosition()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -75,7 +80,7 @@ func (s *State) Apply(index, term uint64, command *Command) {
 	if len(s.keys) > 0 {
 		s.feed.Append(index, now, s.keys)
 	}
-	s.pending.applySubmissions(command.Submissions, index, now)
+	s.pending.applySubmissions(command.Submissions, index, now, s.endPosition)
 	s.pending.applyCompletions(command.Completions)
 }
 
@@ -125,6 +130,17 @@ func (s *State) ListPending() []PendingTrace {
 	return traces
 }
 
+// ListPendingHistories returns an element for each pending trace, in any order.
+func (s *State) ListPendingHistories() []model.PendingHistory {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	histories := make([]model.PendingHistory, 0, s.pending.entries.count)
+	for entry := range s.pending.entries.iterateEntries() {
+		histories = append(histories, model.PendingHistory{TraceID: entry.id, FinishedBefore: entry.finishedBefore})
+	}
+	return histories
+}
+
 // Snapshot encodes the catalog, the pending traces, the feed and the coverage.
 func (s *State) Snapshot() ([]byte, error) {
 	catalog, err := s.catalog.Snapshot()
@@ -163,6 +179,7 @@ func (s *State) Restore(snapshot []byte) error {
 	if err := s.catalog.Restore(catalog); err != nil {
 		return fmt.Errorf("restore segment catalog: %w", err)
 	}
+	s.endPosition = s.catalog.GetEndPosition()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.shardTime.Store(int64(shardTime))

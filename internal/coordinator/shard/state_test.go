@@ -16,6 +16,7 @@ type logCatalog struct{ commands string }
 
 func (c *logCatalog) Apply(_, _ uint64, command []byte) { c.commands += string(command) }
 func (c *logCatalog) Snapshot() ([]byte, error)         { return []byte(c.commands), nil }
+func (c *logCatalog) GetEndPosition() int64             { return int64(len(c.commands)) }
 func (c *logCatalog) Restore(snapshot []byte) error     { c.commands = string(snapshot); return nil }
 
 func newSubmission(trace byte, name, host string) Submission {

@@ -25,6 +25,8 @@ type pendingEntry struct {
 	triggeredAt         time.Duration
 	acceptedAtUnixMicro int64
 	pendingSince        time.Duration
+	// finishedBefore is model.PendingHistory.FinishedBefore. It is local to the replica: a snapshot does not have it.
+	finishedBefore int64
 }
 
 // pendingTable is a hash table with linear probing. Unlike with a map, its lookups can be prefetched.

@@ -78,6 +78,20 @@ func describeTrace(latest *manifest.Manifest, stored *model.StoredTrace) (*clien
 	return trace, err
 }
 
+// GetStatus returns the status that a read of stored has. Its revisions need no span data.
+func GetStatus(stored model.StoredTrace) (model.Status, error) {
+	trace, err := new(Assembler).mergeRevisions(stored)
+	switch {
+	case err != nil:
+		return 0, err
+	case trace.Status == client.StatusComplete:
+		return model.StatusComplete, nil
+	case trace.Status == client.StatusIncomplete:
+		return model.StatusIncomplete, nil
+	}
+	return model.StatusCollecting, nil
+}
+
 // formatSpanID returns the empty string for the zero ID.
 func formatSpanID(id [8]byte) string {
 	if id == [8]byte{} {
