@@ -67,6 +67,7 @@ type Buffer struct {
 	triggers    *fingerprint.TriggerSet
 
 	feed              feedState
+	keyFile           *mapped.File // Nil if the key cache is on the heap.
 	exportWait        time.Duration
 	clock             pin.Clock
 	stall             stallState
@@ -91,8 +92,11 @@ func (b *Buffer) Close() error {
 	return b.closeFiles()
 }
 
-func (b *Buffer) closeFiles() error {
-	return errors.Join(b.useFile.Close(), b.spillFile.Close(), b.file.Close())
+func (b *Buffer) closeFiles() (err error) {
+	if b.keyFile != nil {
+		err = b.keyFile.Close()
+	}
+	return errors.Join(err, b.useFile.Close(), b.spillFile.Close(), b.file.Close())
 }
 
 // Incarnation returns a random number that changes whenever the content of the buffer is lost.

@@ -1,7 +1,9 @@
 package buffer
 
 import (
-	"path/filepath"
+	"errors"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,13 +70,35 @@ func TestBackoffOfExportersIsReportedApartFromTheBacklog(t *testing.T) {
 }
 
 func TestLateSpansOutlastTheRingDuringAnOutageAfterAStormAndARestart(t *testing.T) {
+	requireLateSpansAfterStorm(t, func(f *fixture) { f.restartBuffer() })
+}
+
+func TestLateSpansOutlastTheRingDuringAnOutageAfterAStormAndACrash(t *testing.T) {
+	requireLateSpansAfterStorm(t, func(f *fixture) {
+		f.SetTime(time.Now())
+		require.NoError(t, f.closeFiles())
+		f.openBuffer(f.options)
+	})
+}
+
+// The predecessor is an earlier release, or lacked the space for a mapping.
+func TestLateSpansOutlastTheRingDuringAnOutageAfterAStormWithTheKeysOnTheHeap(t *testing.T) {
+	requireLateSpansAfterStorm(t, func(f *fixture) {
+		f.feed.keyCache.SetMemory(slices.Clone(f.feed.keyCache.GetMemory()))
+		require.NoError(t, errors.Join(f.keyFile.Close(), os.Remove(f.getKeyCachePath())))
+		f.keyFile = nil
+		f.restartBuffer()
+	})
+}
+
+func requireLateSpansAfterStorm(t *testing.T, restart func(*fixture)) {
+	t.Helper()
 	f, expected := newFixture(t), map[model.TraceID][][]byte{}
 	for number := range uint64(600) {
 		f.addUnreliableKey(makeTraceID(number))
 		f.feedTraces(makeTraceID(number))
 	}
-	f.restartBuffer()
-	require.NoFileExists(t, filepath.Join(f.options.Directory, "keys"))
+	restart(f)
 	for number := range uint64(600) {
 		expected[makeTraceID(number)] = f.addVisit(makeTraceID(number), 1, 1, 2000)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -239,15 +240,23 @@ func (b *Buffer) createContent(bufferMetadata mapped.Metadata) error {
 // checkFreeSpace refuses a file system that is too small. Allocation would fill it before it fails. reusedBytes is the
 // space of the file that is replaced.
 func (b *Buffer) checkFreeSpace(reusedBytes int64) error {
+	freeBytes, err := b.getFreeBytes()
+	if err == nil && freeBytes < b.getFileBytes()-reusedBytes {
+		return fmt.Errorf("file system has %d free bytes and the buffer needs %d: enlarge it or lower --buffer-size", freeBytes+reusedBytes, b.getFileBytes())
+	}
+	return err
+}
+
+// getFreeBytes returns the free space of the buffer's file system.
+func (b *Buffer) getFreeBytes() (int64, error) {
 	var stat unix.Statfs_t
 	if err := unix.Fstatfs(int(b.file.Fd()), &stat); err != nil {
-		return fmt.Errorf("read free space: %w", err)
+		return 0, fmt.Errorf("read free space: %w", err)
 	}
-	// A tmpfs without a size limit reports no blocks.
-	if freeBytes := stat.Bavail*uint64(stat.Bsize) + uint64(reusedBytes); stat.Blocks > 0 && freeBytes < uint64(b.getFileBytes()) {
-		return fmt.Errorf("file system has %d free bytes and the buffer needs %d: enlarge it or lower --buffer-size", freeBytes, b.getFileBytes())
+	if stat.Blocks == 0 { // A tmpfs without a size limit reports no blocks.
+		return math.MaxInt64, nil
 	}
-	return nil
+	return int64(min(stat.Bavail*uint64(stat.Bsize), math.MaxInt64)), nil
 }
 
 func (b *Buffer) verifyHeader(metadata mapped.Metadata) error {

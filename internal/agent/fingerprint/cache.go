@@ -7,6 +7,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
@@ -26,7 +27,7 @@ type cacheLine struct {
 	recentKeys [8]uint32 // Newest first.
 }
 
-// KeyCache puts two volatile structures in the one cache line that a key of the feed touches:
+// KeyCache puts two structures in the one cache line that a key of the feed touches:
 //
 //   - A filter of the traces that the host holds or has overwritten. It rules out most keys, and so saves their lookups in
 //     three larger tables.
@@ -50,6 +51,11 @@ func NewKeyCache(maxBytes int) *KeyCache {
 // GetMemory returns the cache's lines. A new cache of the same size may continue from a copy.
 func (c *KeyCache) GetMemory() []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(&c.lines[0])), len(c.lines)*int(unsafe.Sizeof(cacheLine{})))
+}
+
+// SetMemory replaces the cache's lines with memory, which has the length of GetMemory. Its filter must be built.
+func (c *KeyCache) SetMemory(memory []byte) {
+	c.lines, c.remainingTraceCount = mapped.Cut[cacheLine](&memory, len(c.lines)), 0
 }
 
 // Reset discards the keys and the filter.

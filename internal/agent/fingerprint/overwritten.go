@@ -1,6 +1,6 @@
 // Package fingerprint implements a host's two sets of trace fingerprints: the traces whose summaries it has overwritten,
 // and the triggers that it has received. Both live in a fixed amount of mapped memory and discard their oldest entries.
-// A KeyCache on the heap precedes them.
+// A KeyCache precedes them.
 //
 // Every host looks up or adds each trigger of the fleet, so an operation usually touches one cache line, which the
 // caller can prefetch. Neither set is safe for concurrent use. See docs/formats/buffer.md for the byte layout and
