@@ -41,7 +41,8 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 		r.group.Halt(fmt.Errorf("entry %d: %w", index, err))
 		return
 	}
-	r.node.clock.AddItems(len(r.command.Submissions))
+	triggerCount := r.command.CountTriggers()
+	r.node.clock.AddItems(triggerCount)
 	r.State.Apply(index, term, &r.command)
 	if r.command.Time != 0 {
 		r.timeAppliedAt = time.Now()
@@ -51,7 +52,7 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 		leader.HandleApplied(index, &r.command)
 	}
 	if leader != nil || r.group.GetStatus().Ready { // A replica that is catching up applies faster than the shard ever worked.
-		r.throughput.AddTriggers(time.Now(), len(r.command.Submissions))
+		r.throughput.AddTriggers(time.Now(), triggerCount)
 	}
 }
 

@@ -104,6 +104,17 @@ type triggerBatch struct {
 	fedAt       time.Duration // The shard time of its keys, once the event loop has them.
 }
 
+// listSubmissionsWithAges returns the submissions for the log.
+func (b *triggerBatch) listSubmissionsWithAges() (submissions []shard.Submission) {
+	if !slices.ContainsFunc(b.waiters, func(listed waiter) bool { return listed.age > 0 }) {
+		return b.submissions
+	}
+	for index, submission := range b.submissions {
+		submissions = shard.AppendSubmission(submissions, submission, b.waiters[index].age)
+	}
+	return submissions
+}
+
 // intake admits triggers and proposes them in batches. A refusal does not wait for the event loop.
 type intake struct {
 	options *Options
@@ -216,7 +227,7 @@ func (in *intake) queueBatches() {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	for _, batch := range in.batches[in.proposedCount:] {
-		in.options.proposer.queueCommand(&shard.Command{Submissions: batch.submissions}, func(index uint64) {
+		in.options.proposer.queueCommand(&shard.Command{Submissions: batch.listSubmissionsWithAges()}, func(index uint64) {
 			in.inbox.addAction(func(loop *eventLoop) { loop.startTraversals(index, batch) })
 		})
 	}

@@ -88,7 +88,7 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 	defer l.options.LeaderCount.Add(-1)
 	l.handledUntil = l.now
 	for _, trace := range pending {
-		l.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.PendingSince, trace.TriggeredAt)
+		l.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.PendingSince, trace.TriggeredAt, trace.Age)
 	}
 	defer l.timer.Stop()
 	defer l.abandonTriggers()

@@ -67,7 +67,15 @@ func (t *Tracker) ListAbsences() []Absence {
 func (t *Tracker) RemoveAbsences(checked []Absence) {
 	h := &t.history
 	h.absences = slices.DeleteFunc(h.absences, func(absence Absence) bool { return slices.Contains(checked, absence) })
-	h.hasChanged = h.hasChanged || len(checked) > 0
+	if len(checked) > 0 {
+		h.hasChanged, h.hasCheckedAbsence = true, true
+	}
+}
+
+// HasCheckedAbsenceSince reports whether an earlier leader may have checked the traces of an absence after the command with the
+// uncorrected shard time committedAt.
+func (t *Tracker) HasCheckedAbsenceSince(committedAt time.Duration) bool {
+	return t.history.inherited.AbsencesCheckedAt >= committedAt
 }
 
 // HasLossDuring reports whether the host of absence cannot account for a period that starts at start, if that is in the absence.

@@ -36,6 +36,8 @@ type record struct {
 	Absences    []Absence      `json:"absences,omitempty"`
 	Conflicts   []nameConflict `json:"conflicts,omitempty"`
 	Repetitions []repetition   `json:"repetitions,omitempty"`
+	// AbsencesCheckedAt is the time of the last record that first omitted a checked absence. Earlier releases omit it.
+	AbsencesCheckedAt time.Duration `json:"absences_checked_at,omitempty"`
 }
 
 type recordedHost struct {
@@ -73,6 +75,9 @@ type history struct {
 
 	addedAbsenceCount int
 	repetitions       []repetition
+	// hasCheckedAbsence says that RemoveAbsences has removed one since the last record.
+	hasCheckedAbsence bool
+	absencesCheckedAt time.Duration
 }
 
 func (h *history) hasOnlyNewBuffers() bool { return h.hasNewBuffer && !h.hasOldBuffer }
@@ -84,6 +89,7 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 		last = record{Time: never, KnownSince: never, MinBufferStart: never}
 	}
 	t.history = history{knownSince: last.KnownSince, inherited: last, watch: last.watchRecord, conflicts: last.Conflicts, hasChanged: true}
+	t.history.absencesCheckedAt = last.AbsencesCheckedAt
 	if t.options.CommittedAt == 0 && last.Time == never { // A new shard has forgotten nothing.
 		t.history.inherited.Time = now
 	}
@@ -189,7 +195,10 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	next := record{Time: now, watchRecord: h.watch, clockRecord: t.getClockRecord(now), KnownSince: h.knownSince, MinBufferStart: h.inherited.MinBufferStart}
 	h.expireAbsences(now)
 	h.expireRepetitions(now)
-	next.Repetitions = h.repetitions
+	if h.hasCheckedAbsence {
+		h.absencesCheckedAt, h.hasCheckedAbsence = now, false
+	}
+	next.Repetitions, next.AbsencesCheckedAt = h.repetitions, h.absencesCheckedAt
 	if next.Absences, next.Conflicts = h.absences, h.conflicts; h.hasOnlyNewBuffers() {
 		next.MinBufferStart = t.options.CommittedAt
 	}

@@ -13,8 +13,8 @@ const (
 	repetitionRetention = 40 * time.Second
 )
 
-// repetition says that the pending triggers of a trace, up to Position, only resubmit those of its complete revision. The log has
-// no ages, so a new leader would otherwise verify them like new triggers.
+// repetition says that the pending triggers of a trace, up to Position, only resubmit those of its complete revision. The shard's
+// state has the age only of a single submission, so a new leader would otherwise verify several like new triggers.
 type repetition struct {
 	TraceID  model.TraceID `json:"trace_id"`
 	Position uint64        `json:"position"`

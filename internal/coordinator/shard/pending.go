@@ -20,19 +20,30 @@ type pendingSet struct {
 	// triggerLists has all triggers of the traces that have more than one.
 	triggerLists map[model.TraceID][]model.Trigger
 	sources      sourceTable
+	// ages has the positive values of PendingTrace.Age. A snapshot does not have them.
+	ages map[model.TraceID]time.Duration
 }
 
 func newPendingSet() *pendingSet {
-	return &pendingSet{newPendingTable(), map[model.TraceID][]model.Trigger{}, newSourceTable()}
+	return &pendingSet{newPendingTable(), map[model.TraceID][]model.Trigger{}, newSourceTable(), map[model.TraceID]time.Duration{}}
 }
 
 func (p *pendingSet) applySubmissions(submissions []Submission, triggerIndex uint64, now time.Duration, finishedBefore int64) {
+	rank, wasInserted := -1, false
 	forEachPrefetched(&p.entries, submissions, func(s *Submission) model.TraceID { return s.TraceID }, func(s *Submission, hash uint32) {
+		rank++
+		if age := getMarkedAge(submissions, rank); age != 0 {
+			if wasInserted {
+				p.ages[s.TraceID] = age
+			}
+			return
+		}
 		index, found := p.entries.findSlot(s.TraceID, hash)
-		if !found {
+		if wasInserted = !found; !found {
 			p.entries.insertEntry(index, pendingEntry{hash, p.sources.addReference(s.Trigger), s.TraceID, triggerIndex, now, s.Trigger.AcceptedAtUnixMicro, now, finishedBefore})
 			return
 		}
+		delete(p.ages, s.TraceID)
 		entry := &p.entries.slots[index]
 		if entry.triggerIndex = triggerIndex; s.Trigger.Name != "" {
 			entry.triggeredAt = now
@@ -62,6 +73,7 @@ func (p *pendingSet) applyCompletions(completions []Completion) {
 			p.sources.removeReference(p.entries.slots[index].sourceIndex)
 			p.entries.removeEntry(index)
 			delete(p.triggerLists, c.TraceID)
+			delete(p.ages, c.TraceID)
 		} else if found {
 			entry := &p.entries.slots[index]
 			entry.pendingSince, entry.finishedBefore = entry.triggeredAt, math.MaxInt64
@@ -73,7 +85,7 @@ func (p *pendingSet) applyCompletions(completions []Completion) {
 		for entry := range p.entries.iterateEntries() {
 			entry.sourceIndex = sources.addReference(p.sources.sources[entry.sourceIndex].Trigger)
 		}
-		p.triggerLists, p.sources = maps.Collect(maps.All(p.triggerLists)), sources
+		p.triggerLists, p.sources, p.ages = maps.Collect(maps.All(p.triggerLists)), sources, maps.Collect(maps.All(p.ages))
 	}
 }
 

@@ -40,6 +40,8 @@ type PendingTrace struct {
 	// PendingSince is the shard time of the oldest unfinished submission. A completion of only some submissions
 	// raises it to TriggeredAt.
 	PendingSince time.Duration
+	// Age is the time from the first attempt to TriggeredAt if the only submission is a resubmitted trigger, and otherwise zero.
+	Age time.Duration
 }
 
 // State is written by one goroutine, in log order, and read by any.
@@ -74,8 +76,10 @@ func (s *State) Apply(index, term uint64, command *Command) {
 		s.coverage = slices.Clone(command.Coverage)
 	}
 	s.keys = s.keys[:0]
-	for _, submission := range command.Submissions {
-		s.keys = s.keys.Append(submission.TraceID.FeedKey())
+	for rank := range command.Submissions {
+		if getMarkedAge(command.Submissions, rank) == 0 {
+			s.keys = s.keys.Append(command.Submissions[rank].TraceID.FeedKey())
+		}
 	}
 	if len(s.keys) > 0 {
 		s.feed.Append(index, now, s.keys)
@@ -123,7 +127,9 @@ func (s *State) ListPending() []PendingTrace {
 	s.mutex.RLock()
 	traces := make([]PendingTrace, 0, s.pending.entries.count)
 	for entry := range s.pending.entries.iterateEntries() {
-		traces = append(traces, PendingTrace{entry.id, entry.triggerIndex, entry.triggeredAt, s.pending.appendTriggers(nil, entry), entry.pendingSince})
+		traces = append(traces, PendingTrace{
+			entry.id, entry.triggerIndex, entry.triggeredAt, s.pending.appendTriggers(nil, entry), entry.pendingSince, s.pending.ages[entry.id],
+		})
 	}
 	s.mutex.RUnlock()
 	slices.SortFunc(traces, func(a, b PendingTrace) int { return int(a.TriggerIndex - b.TriggerIndex) })

@@ -65,8 +65,8 @@ func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := []PendingTrace{
-		{second.TraceID, 2, 2 * time.Second, []model.Trigger{second.Trigger, added.Trigger}, time.Second},
-		{first.TraceID, 3, time.Second, []model.Trigger{first.Trigger, reopening.Trigger}, time.Second},
+		{second.TraceID, 2, 2 * time.Second, []model.Trigger{second.Trigger, added.Trigger}, time.Second, 0},
+		{first.TraceID, 3, time.Second, []model.Trigger{first.Trigger, reopening.Trigger}, time.Second, 0},
 	}
 	if actual := restored.ListPending(); !reflect.DeepEqual(actual, expected) || catalog.commands != "segment" {
 		t.Errorf("restored %v with catalog %q, expected %v", actual, catalog.commands, expected)

@@ -41,13 +41,15 @@ func TestTraceWithNoRootListsALossOfAnyAge(t *testing.T) {
 	require.Contains(t, s.String(), "a buffer_lost", testutil.KnownIssue)
 }
 
-func TestResubmissionChangesNoStatusIfItsLeaderFailsAtOnce(t *testing.T) {
+func TestResubmissionChangesNoStatusIfTwoLeadersFailAtOnce(t *testing.T) {
 	isControl, s := testutil.StartKnownIssue(t), newFixedSchedule(t, model.InputLibrary)
 	s.triggerAfterRequest()
 	s.requireTrace(2*time.Second, "complete with 1 spans")
 	s.d.stop()
 	s.runFor(time.Second)
-	if s.resubmitTrigger(3 * time.Second); !isControl {
+	s.resubmitTrigger(3 * time.Second)
+	s.electLeader()
+	if s.runFor(100 * time.Millisecond); !isControl {
 		s.electLeader()
 	}
 	s.runFor(15 * time.Second)

@@ -27,7 +27,7 @@ func TestDeferredTriggerIsVerifiedUpToItsOwnTime(t *testing.T) {
 // resubmitTrigger commits a trigger on host a whose first attempt was at firstAttemptAt.
 func (s *fixedSchedule) resubmitTrigger(firstAttemptAt time.Duration) *committedTrigger {
 	trigger := model.Trigger{Name: "slow", Host: "a", AcceptedAtUnixMicro: s.now.Microseconds()}
-	s.applyCommand(shard.Command{Submissions: []shard.Submission{{TraceID: s.id, Trigger: trigger}}})
+	s.applyCommand(shard.Command{Submissions: shard.AppendSubmission(nil, shard.Submission{TraceID: s.id, Trigger: trigger}, s.now-firstAttemptAt)})
 	committed := &committedTrigger{id: s.id, fedAt: s.tracker.GetNextSectionTime(s.now)}
 	s.unanswered = append(s.unanswered, committed)
 	s.engine.AddTriggerWithAge(s.now, s.id, s.logIndex, trigger, committed, s.now-firstAttemptAt)

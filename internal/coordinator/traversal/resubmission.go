@@ -56,6 +56,9 @@ func (t *trace) deferResubmission(fedAt, age time.Duration) {
 func (v *verifier) matchResubmission(t *trace, stored *manifest.Manifest) {
 	isNew := func(trigger model.Trigger) bool { return !containsTrigger(stored.Triggers, trigger) }
 	t.isResubmitted = t.isResubmitted && v.isComparable(stored) && t.attemptedAt <= stored.Facts.End+maxAgeError && !slices.ContainsFunc(t.triggers, isNew)
+	if t.hasResumedAge && stored.Status != model.StatusComplete { // The revision may be one of this round, whose answers are lost.
+		t.isResubmitted = false
+	}
 	if t.isResubmitted {
 		t.namedAt, t.isRepetition = stored.Facts.End, stored.Status == model.StatusComplete
 		v.recordRepetition(t)

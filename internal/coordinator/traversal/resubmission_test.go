@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -151,4 +152,50 @@ func TestResubmissionKeepsTheStatusThroughFurtherAttemptsAndAnElection(t *testin
 			require.True(t, s.isIdle())
 		})
 	}
+}
+
+// No record of the coverage follows the resubmission before its leader fails.
+func TestResubmissionKeepsItsAgeIfItsLeaderFailsAtOnce(t *testing.T) {
+	const unchanged, listed = "complete with 1 spans", "incomplete with 1 spans, d unreachable"
+	resubmit := func(s *fixedSchedule) { s.resubmitTrigger(3 * time.Second) }
+	resubmitLaterTrigger := func(s *fixedSchedule) { s.resubmitTrigger(5500 * time.Millisecond) }
+	trigger := func(s *fixedSchedule) { s.trigger("a"); s.runFor(time.Millisecond) }
+	elect := func(s *fixedSchedule) { s.electLeader() }
+	correctClock := func(s *fixedSchedule) {
+		s.now += 2 * time.Second
+		s.engine.HandlePause(s.now, 2*time.Second)
+		s.engine.HandleClockJump(s.now, 2*time.Second)
+	}
+	for name, test := range map[string]struct {
+		steps    []func(*fixedSchedule)
+		expected string
+	}{
+		"attempt":                  {[]func(*fixedSchedule){resubmit, elect}, unchanged},
+		"attempt for each leader":  {[]func(*fixedSchedule){resubmit, elect, resubmit}, unchanged},
+		"later trigger's attempt":  {[]func(*fixedSchedule){resubmitLaterTrigger, elect}, listed},
+		"both attempts":            {[]func(*fixedSchedule){resubmitLaterTrigger, resubmit, elect}, listed},
+		"trigger, attempt":         {[]func(*fixedSchedule){trigger, resubmit, elect}, listed},
+		"attempt, trigger":         {[]func(*fixedSchedule){resubmit, trigger, elect}, listed},
+		"trigger after election":   {[]func(*fixedSchedule){resubmit, elect, trigger}, listed},
+		"attempt on a stale clock": {[]func(*fixedSchedule){elect, resubmit, elect, correctClock}, listed},
+		"clock is corrected first": {[]func(*fixedSchedule){elect, resubmit, correctClock, commitRecord, elect}, listed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newFixedSchedule(t, model.InputLibrary)
+			s.triggerAfterRequest()
+			s.requireTrace(2*time.Second, unchanged)
+			s.d.stop()
+			s.runFor(time.Second)
+			for _, step := range test.steps {
+				step(s)
+			}
+			s.requireTrace(20*time.Second, test.expected)
+			require.True(t, s.isIdle())
+		})
+	}
+}
+
+// commitRecord commits the record that is due.
+func commitRecord(s *fixedSchedule) {
+	s.applyCommand(shard.Command{Coverage: s.tracker.TakeRecord(s.now)})
 }

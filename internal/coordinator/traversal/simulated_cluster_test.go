@@ -151,7 +151,7 @@ func (c *simulatedCluster) electLeader() {
 	c.engine.SetDataBudget(c.budget)
 	pending := c.state.ListPending()
 	for _, trace := range pending {
-		c.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.PendingSince, trace.TriggeredAt)
+		c.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.PendingSince, trace.TriggeredAt, trace.Age)
 	}
 }
 
