@@ -16,7 +16,7 @@ A model that tested the fix and wrote none of the code found the first case. The
 |---|---|---|
 | A whole trace read `still_running` at 40 s although its last trigger was over an export wait old | A deferred trigger is verified up to its own time, not up to the end of the previous round. | `TestDeferredTriggerIsVerifiedUpToItsOwnTime` |
 | Snapshots lacked the time of the oldest trigger | A snapshot lists such a trace twice, which earlier releases read correctly. | `TestSnapshotRestoresTriggersAndCatalog` |
-| A streaming request read `collecting` again right after each status | A read keeps that `incomplete` status until the next one. A search still shows `collecting`. | `TestStreamingRequestKeepsItsStatusUntilTheNextOne` |
+| A streaming request read `collecting` again right after each status | A read keeps that `incomplete` status until the next one. So does [a search](bug-search-status-differs-from-read.md). | `TestStreamingRequestKeepsItsStatusUntilTheNextOne` |
 
 No answer is right in every respect for a trace whose triggers follow each other within the export wait for over 33 s. At 40 s its last trigger
 cannot be verified yet: `collecting` breaks the deadline, and `complete` may lack a span that ended before that trigger. It reads `incomplete` with `confirmed: false`, the lesser fault.

@@ -15,7 +15,14 @@ A model that tested the real programs and wrote none of the code found it.
 - **Fix:** An agent that hands over or exits saves its key cache in the buffer directory, and the next process reads it.
 - **Test:** `TestLateSpansOutlastTheRingDuringAnOutageAfterAStormAndARestart`.
 - **Cost:** The pause of a takeover includes a write and a read of up to 2 MiB in tmpfs. Not measured.
-- **Rejected:** A mapped cache, which would also survive a crash. It would take 3% of the budget from the ring, and the upgrade would evict those spans. Spilling every match, because about 1% of untriggered traces would reach the disk, which P5 forbids.
-- **Remains:** After a crash, or for a key that later ones have displaced from the cache, late traces share the provisional cap. Their loss is listed.
+- **Rejected:** Spilling every match, because about 1% of untriggered traces would reach the disk, which P5 forbids.
 
-**Open.** test/knownissues has an expected failure.
+## After a crash
+
+- **Fix:** The cache is a mapping of that file. It replaces the copy on the heap, so the ring keeps its size and an upgrade evicts nothing. Each entry is one aligned word, which a crash cannot tear.
+- **Test:** `TestLateSpansOutlastTheRingDuringAnOutageAfterAStormAndACrash`. On the real programs, with 100,000 triggers and SIGKILL, none of 600 late spans was lost.
+- **Cost:** Up to 2 MiB of tmpfs beyond `--buffer-size`. An agent that lacks this space keeps the cache on the heap. `BenchmarkFeed/64MB` took 27 to 37 ns per key, and 36 to 39 ns before (three alternating runs on a loaded machine).
+- **Remains:** A storm that follows the trigger can displace its key. Late traces then share the provisional cap: 495 of 600 were lost, and all of them listed. Without a leader, a host can tell a watched trace from
+  an untriggered one only by an exact key, and P5 forbids spilling the latter. A larger cache would move the limit. Exact keys for a whole late window at 60,000 triggers/s take 180 MB on each host, which P7 forbids for smaller buffers.
+
+**Open.** test/knownissues has an expected failure for displaced keys.

@@ -22,6 +22,17 @@ With up to three random resubmissions of each trigger in 20,000 simulated schedu
 
 - **Rejected:** Finishing such a round at once. The trigger could then be accepted before a late span of a reconnecting host is stored.
 - **Cost:** The optional field `repetitions` in the record. A second load for each such trace, and up to 2 s if no host answers. Not measured.
-- **Remains:** A resubmission counts as new if its leader fails before that record, which takes up to a second, if two leaders fail during its round, or above 256 resubmissions of `complete` traces in 40 s on a shard that then
-  has an election. Closing that needs the age in the shard's commands and snapshots, and so new versions of both, and was not built. A rule trigger that outlives its agent and a client's own retry
+
+## Fourth fix: the age in the log
+
+- **Symptom:** A resubmission counted as new if its leader failed before that record, which takes up to a second.
+- **Fix:** The command has the age, as a copy of the submission that earlier releases merge with the original, so no format has a new version. A new leader uses it if the resubmission is the trace's only
+  submission, the stored revision is `complete`, and no absence was checked since. That check skips a pending trace, and without the last condition `TestResubmissionDoesNotHideTheLossOfAnExpiredHost` fails.
+- **Test:** `TestResubmissionKeepsItsAgeIfItsLeaderFailsAtOnce`, `TestOnlyASingleResubmissionHasAnAge`. It was not run on the real programs. In 20,000 simulated schedules with up to two resubmissions of each
+  trigger, half of them followed by an election within 0.6 s, 463 revisions made a whole `complete` trace `incomplete`, down from 887. None was partial.
+- **Cost:** A second submission in the log for each resubmitted trigger, the field `absences_checked_at`, and two comparisons for each trigger on each replica. Not measured.
+- **Remains:** The age is lost with any further submission, which includes the next leader's renewal, and with a snapshot. So a resubmission counts as new if a second leader fails during its round, or if the first fails within a second
+  of two attempts. Keeping the age through renewals was not built: the log does not tell a renewal from the reopening for a returned host, which must end the exemption. A rule trigger that outlives its agent and a client's own retry
   over HTTP have no age. So test/promises still accepts a changed status after a resubmission.
+
+**Open.** test/knownissues has an expected failure.

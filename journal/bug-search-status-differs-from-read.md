@@ -1,4 +1,4 @@
-# A143: search and read disagree while a trace gets spans or triggers (open)
+# A143: search and read disagree while a trace gets spans or triggers
 
 **Found by** a model that tested the settings and read interfaces and wrote none of the code.
 
@@ -8,8 +8,17 @@ They agree again once the input stops.
 
 **Cause.** A read derives the status from the pending triggers and the clock, to keep the 40 s (H12). The index has that of the latest revision.
 
-**Open.** No fix was built. Two were considered. `incomplete` in the header of a streaming trace's later revisions would make export, retention,
-backup and restore take them for finished, and does not cover pending triggers. Applying the pending triggers in search needs their traces as
-further candidates of each status filter, with pages that stay stable while the status changes with the clock; that one is left to try.
+**Fix.** A replica derives the status of each result as a read does, from the pending triggers and the revisions that the search has read anyway.
+A search for `collecting` or `incomplete` also takes each pending trace with a finished revision as a candidate. To find those without reading the
+traces of a storm, a pending trace has the position of the store's log at its first submission: only one with an earlier page, or with a completion
+that left it pending, can have finished. The sort key does not depend on the status, so pages list a trace at most once.
 
-**Test.** `TestSearchHasTheStatusOfAContinuouslyTriggeredTrace`, an expected failure.
+**Test.** `TestSearchHasTheStatusOfAContinuouslyTriggeredTrace`, `TestSearchSelectsPendingTracesByTheStatusOfARead`, `TestPendingHistoryFollowsEveryFinishedRevision`.
+
+**Cost.** 8 bytes for each pending trace. With 100,000 pending traces in a shard, such a search took 19 to 44 ms in place of 1 to 8 ms, and 43 to 53 ms if
+10,000 of them had finished before (three runs each, local disk, a loaded machine). That omits the copy of the pending IDs, which holds the shard's read lock.
+After a snapshot is restored, the search reads every trace that was pending in it, until those finish.
+
+**Unchanged.** Search terms, including the names of triggers, and `confirmed_loss` are those of the latest revision.
+
+**Rejected.** `incomplete` in the header of a streaming trace's later revisions. Export, retention, backup and restore would take them for finished.

@@ -201,15 +201,14 @@ def check_revision_after_expiry():
 
 
 def check_late_spans_in_outage_after_storm():
-    """After a storm and a crash, late spans arrive in an outage and the ring wraps. The control has no storm."""
+    """A storm displaces the keys of earlier traces, whose late spans then arrive in an outage. The control has none."""
     with start_cluster(2, buffer_size="8MB") as cluster, ThreadPoolExecutor(32) as pool:
-        cluster.submit_storm(cluster.start_client_service(0), 0 if IS_CONTROL else 100_000)
         roots = [create_span(create_trace_id(), "root") for _ in range(600)]
         cluster.export_spans(0, roots)
         trace_ids = [root["traceId"] for root in roots]
         list(pool.map(lambda trace_id: cluster.wait_for_acceptance(cluster.agents[0], trace_id), trace_ids))
         list(pool.map(cluster.wait_for_finished_trace, trace_ids))
-        cluster.restart_agent(cluster.agents[1])
+        cluster.submit_storm(cluster.start_client_service(0), 0 if IS_CONTROL else 100_000)
         time.sleep(2)
         late_spans = [add_payload(create_span(root["traceId"], "late", root), 2000) for root in roots]
         with cluster.stop_nodes(cluster.coordinators):
