@@ -118,8 +118,7 @@ func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, positions
 		for rank := 0; rank < len(traces) && err == nil; rank++ {
 			trace := &finished[rank]
 			if trace.Revisions, err = traces[rank].listRevisions(); err == nil && len(trace.Revisions) > 1 {
-				trace.ExportedCount, err = s.countExportedRevisions(ctx, state, &traces[rank], pages[rank], positions.Start)
-				trace.ExportedPart = traces[rank].findExportedPart(positions.Start)
+				trace.ExportedCount, trace.ExportedPart, err = s.countExportedRevisions(ctx, state, &traces[rank], pages[rank], positions.Start)
 			}
 			if trace.EndPosition = positions.End; len(trace.Revisions) != traces[rank].countRevisions(len(traces[rank].pages)) {
 				trace.ExportedCount = 0 // It counts a revision that history.Summarize has removed.
@@ -155,24 +154,28 @@ func (t *tracePages) findExportedPart(position int64) *model.Revision {
 	return nil
 }
 
-// countExportedRevisions returns FinishedTrace.ExportedCount for the segment at position. The copies in Page.Earlier count
-// only if their originals prove a delivery: they may come from a backup, have been refused, or precede the first export.
-func (s *Shard) countExportedRevisions(ctx context.Context, state *catalog.Catalog, trace *tracePages, locations []index.Location, position int64) (int, error) {
+// countExportedRevisions returns FinishedTrace.ExportedCount and ExportedPart for the segment at position. The copies in
+// Page.Earlier count only if their originals prove a delivery: they may come from a backup, have been refused, or precede the
+// first export.
+func (s *Shard) countExportedRevisions(
+	ctx context.Context, state *catalog.Catalog, trace *tracePages, locations []index.Location, position int64,
+) (count int, part *model.Revision, err error) {
 	id, pageCount := trace.pages[0].Header.TraceID, trace.countFinishedPages(position)
 	if pageCount > 0 || len(trace.pages[0].Earlier) == 0 || slices.ContainsFunc(state.Refusals, func(refusal catalog.Refusal) bool { return refusal.TraceID == id }) {
-		return trace.countRevisions(pageCount), nil
+		return trace.countRevisions(pageCount), trace.findExportedPart(position), nil
 	}
 	reader := traceReader{packs: s.backend.NewReader(), state: state}
 	defer reader.packs.Close()
 	isReplacing := func(location index.Location) bool { return location.Position == trace.positions[0] }
 	original, err := reader.readTrace(ctx, id, locations[:slices.IndexFunc(locations, isReplacing)])
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	original.pages = original.pages[:original.countFinishedPages(state.ExportPosition)]
 	exported, err := original.listStoredRevisions()
+	exported, _ = history.RemoveLastPartMark(exported) // The mark concerns later revisions, so the export of these lacked no span.
 	if err != nil || history.HasStorageLoss(exported...) || !history.HasPrefix(trace.pages[0].Earlier, exported) {
-		return 0, err
+		return 0, nil, err
 	}
-	return len(exported), nil
+	return len(exported), original.findExportedPart(state.ExportPosition), nil
 }

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/backup"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
 const restoredPartCount = 4
@@ -134,8 +138,47 @@ func TestExportComparesARestoredPartWithTheStatusThatItSent(t *testing.T) {
 				return nil
 			})
 			require.NoError(t, err)
+			require.NoError(t, shard.CommitExportPosition(t.Context(), position))
 		}
 		require.Equal(t, []model.Status{model.StatusIncomplete, model.StatusIncomplete, model.StatusIncomplete, model.StatusComplete}, sent)
 		require.Equal(t, sent[:restoredPartCount-1], compared)
+	}
+}
+
+// A part that follows the previous one by more than the expiry margin has copies of the earlier parts in its page.
+func TestPartThatIsRestoredAfterADelayRepeatsNoExportedSpan(t *testing.T) {
+	t.Parallel()
+	for _, areFinished := range []bool{true, false} {
+		source, target := startHistoryClusters(t)
+		first := source.buildRevision(historyTraceID, nil, "a", "", areFinished)
+		second := source.buildRevision(historyTraceID, []model.Revision{first}, "b", "", true)
+		marked, shard := first, target.getLeaderShard()
+		require.NoError(t, history.AddPartMark(&marked))
+		var builder segment.Builder
+		builder.Add(&marked)
+		_, err := shard.Write(t.Context(), target.term, importSequence, &builder)
+		require.NoError(t, err)
+		appended := builder.GetEncoded().Commit
+		appended.WrittenAtUnixMicro = time.Now().Add(-time.Hour).UnixMicro()
+		target.commit(catalog.EncodeAppend(appended))
+		shard.allocator.finishImport(target.term)
+		require.NoError(t, shard.sealEarlierWrites(t.Context(), target.term))
+		require.Equal(t, []string{"a"}, target.exportSpans())
+		result, err := shard.Import(t.Context(), []segment.Page{{Revision: second, Earlier: []model.Revision{first}}}, ImportOptions{})
+		require.NoError(t, err)
+		require.Equal(t, ImportResult{RepairedCount: 1}, result)
+		var exportedStatuses []model.Status
+		_, err = shard.ReadFinished(t.Context(), shard.GetExportPosition(), func(trace FinishedTrace) error {
+			for _, revision := range trace.ListExportedRevisions() {
+				exportedStatuses = append(exportedStatuses, revision.Header.Status)
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, []string{"b"}, target.exportSpans(), "areFinished=%v", areFinished)
+		require.Equal(t, []model.Status{model.StatusIncomplete}, exportedStatuses)
+		target.expireOldPacks()
+		require.Positive(t, shard.getCatalog().StartPosition, "the first pack has expired")
+		require.Equal(t, "complete [a b] []", target.describeHistory(historyTraceID))
 	}
 }
