@@ -168,3 +168,40 @@ func TestFileOfAnUncommittedRebuildIsDeleted(t *testing.T) {
 	cluster.waitForIntactFragments()
 	cluster.requireStored(revisions)
 }
+
+// The files of the uncommitted rebuild have one valid stripe of zeros in place of both lost stripes.
+func TestAcceptedLossIsRecordedAfterAnUncommittedRebuild(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterInZones(t, Config{}, useSmallBlobs, make([]string, 4)...)
+	revisions := newTraceGenerator(largeBlockBytes).generateTraces(2)
+	for index := range revisions {
+		revisions[index].Header.Status, revisions[index].Manifest = model.StatusComplete, (&manifest.Manifest{Status: model.StatusComplete}).Append(nil)
+	}
+	cluster.storeSegments(1, revisions...)
+	cluster.waitForEqualPackFiles()
+	require.NoError(t, cluster.getLeaderShard().blobs.CloseAllBlobs(t.Context()))
+	blob := cluster.getLeaderShard().getCatalog().ListBlobs()[0]
+	leader := cluster.leader.Load()
+	var paths []string
+	for index := range blob.Fragments {
+		paths = append(paths, cluster.getFragmentPath(blob, index))
+	}
+	leader.stop() // No repair may run between the removals.
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	leader.start()
+	cluster.waitForConnections()
+	acceptLoss := func() {
+		cluster.electLeader(0)
+		shard := cluster.getLeaderShard()
+		testutil.WaitForSuccess(t, func() error {
+			_, err := shard.AcceptDataLoss(t.Context())
+			return err
+		})
+		testutil.WaitUntil(t, "the blob is rebuilt", func() bool { return shard.getCatalog().ListBlobs()[0].Generation > 0 })
+	}
+	cluster.discardCommitsOf(acceptLoss)
+	acceptLoss()
+	require.Equal(t, "incomplete [storage_lost true] incomplete [storage_lost true] ", describeTraces(t, cluster.getLeaderShard(), listTraceIDs(revisions)))
+}

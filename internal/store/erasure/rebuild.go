@@ -128,6 +128,17 @@ func (c *blobContent) decodeFiles(payloads []segment.Pointer) {
 		}
 		c.inconsistent |= decoded.inconsistent
 	}
+	// The files of an uncommitted rebuild may have one valid stripe of zeros in place of several, whose loss the catalog does not record.
+	for stripe, ranges := range rangesByStripe {
+		if _, isDecoded := c.stripes[stripe]; isDecoded || !c.blob.Extents.Contains(stripe) {
+			continue
+		}
+		for _, extent := range ranges {
+			if data := c.blob.GetDataExtent(stripe, extent); !c.absent.Contains(data) {
+				c.corrupt = c.corrupt.Add(data)
+			}
+		}
+	}
 }
 
 // allocateFiles gives each of the first count fragments a file, of zeros if it was not fetched.
