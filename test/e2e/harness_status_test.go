@@ -5,8 +5,10 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -106,6 +108,19 @@ func (f statusFleet) readFirstStatus(t *testing.T, hostIndex int, id client.Trac
 	t.Helper()
 	triggerTrace(t, f.Agents[hostIndex], id, "slow")
 	return waitForTrace(t, f.Coordinators[0], id)
+}
+
+// waitForLastTrigger is waitForTrace for a trace that agent-0 has triggered repeatedly since startTime. The last trigger may still be in
+// its export wait when the status of the first is due (H12). It skips such a read only if that is its only entry.
+func waitForLastTrigger(t *testing.T, coordinator *localcluster.Node, id client.TraceID, startTime time.Time) (trace *client.Trace) {
+	t.Helper()
+	const statusDeadline = 39500 * time.Millisecond
+	pendingTriggerEntry := client.Missing{Host: "agent-0", Reason: "still_running", Detail: "the hosts have not verified a later trigger yet"}
+	testutil.WaitUntil(t, "the last trigger is verified", func() bool {
+		trace = waitForTrace(t, coordinator, id)
+		return time.Since(startTime) < statusDeadline || !slices.Equal(trace.Missing, []client.Missing{pendingTriggerEntry})
+	})
+	return trace
 }
 
 // checkComplete expects spanCounts[i] spans on agent i.

@@ -171,12 +171,13 @@ func TestNothingVanishesPastACap(t *testing.T) {
 	const hugeCount = 30_000
 	longName := strings.Repeat("é", 1000)
 	batchID, hugeID := submitBatch(500), submitBatch(hugeCount)
+	startTime := time.Now()
 	longID := submitTrace(t, cluster, buildTraces(newTraceID(), "reports", testSpan{name: longName, id: 1}))
 	for index := range 99 {
 		triggerTrace(t, cluster.Agents[0], longID, fmt.Sprint("name-", index))
 	}
 
-	require.Len(t, waitForTrace(t, coordinator, longID).Triggers, 100)
+	require.Len(t, waitForLastTrigger(t, coordinator, longID, startTime).Triggers, 100)
 	summary := findOnlyTrace(t, coordinator, client.Query{Service: "reports", Operation: longName, Trigger: "name-98"}, longID)
 	require.Contains(t, summary.RootName, "éé…")
 

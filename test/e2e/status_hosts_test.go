@@ -164,17 +164,8 @@ func testRepeatedTrigger(t *testing.T) {
 			!slices.ContainsFunc(page.Traces, func(summary client.Summary) bool { return summary.Status != expected[summary.TraceID] })
 	})
 
-	// The last trigger may still be in its export wait when the status of the first is due (H12). A read then has exactly this entry.
-	const statusDeadline = 39500 * time.Millisecond
-	pendingTriggerEntry := client.Missing{Host: "agent-0", Reason: "still_running", Detail: "the hosts have not verified a later trigger yet"}
-	var trace *client.Trace
-	testutil.WaitUntil(t, "the last trigger is verified", func() bool {
-		trace = waitForTrace(t, fleet.Coordinators[0], wholeID)
-		return time.Since(startTime) < statusDeadline || !slices.Equal(trace.Missing, []client.Missing{pendingTriggerEntry})
-	})
-	require.NoError(t, checkComplete(trace, 2, 1))
-
-	trace = waitForTrace(t, fleet.Coordinators[0], partialID)
+	require.NoError(t, checkComplete(waitForLastTrigger(t, fleet.Coordinators[0], wholeID, startTime), 2, 1))
+	trace := waitForTrace(t, fleet.Coordinators[0], partialID)
 	require.Equal(t, client.StatusIncomplete, trace.Status)
 	isUnresolvedCall := func(missing client.Missing) bool { return missing.Reason == "call_unresolved" }
 	require.True(t, slices.ContainsFunc(trace.Missing, isUnresolvedCall), "missing: %+v", trace.Missing)

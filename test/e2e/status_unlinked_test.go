@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"bytes"
+	"context"
 	"maps"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,6 +22,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 	"github.com/dalmora-pay/retrace/sdk"
 	"github.com/dalmora-pay/retrace/sdk/retracehttp"
 )
@@ -112,11 +116,25 @@ func testLaggingPlugin(t *testing.T) {
 	parentID := oteltrace.SpanContextFromContext(propagation.TraceContext{}.Extract(t.Context(), headers)).SpanID()
 	encoder.AddWatermark(time.Hour)
 	exportVisit(newTraceID(), parentID[:])
+	// A process that is silent for 5 s counts as killed, so this one repeats its watermark, which does not advance.
+	ctx, stopWatermarks := context.WithCancel(t.Context())
+	defer stopWatermarks()
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for wait.Sleep(ctx, 250*time.Millisecond) {
+			encoder.AddWatermark(time.Hour)
+			if response, err := http.Post(fleet.Agents[1].HTTPURL+"/v1/traces", "application/x-protobuf", bytes.NewReader(encoder.AppendMarker(nil))); err == nil {
+				response.Body.Close()
+			}
+		}
+	})
 	triggerTrace(t, fleet.Agents[0], id, "slow")
 	time.Sleep(time.Second) // Longer than the export wait of a plug-in.
 	if trace, err := fleet.Coordinators[0].Client.GetTrace(t.Context(), id); err == nil {
 		require.Equal(t, client.StatusCollecting, trace.Status)
 	}
+	stopWatermarks()
+	sender.Wait()
 	exportVisit(id, parentID[:])
 	require.NoError(t, checkComplete(waitForTrace(t, fleet.Coordinators[0], id), 1, 1))
 }
