@@ -1,17 +1,19 @@
 package otlp
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/otlp/schema"
 )
 
 // HashContent returns a hash of a span and its source that is the same for every encoder. Encoders differ in the order
-// of fields, in the bits of a NaN, and in whether they write a field that has its default value. The plug-ins also omit the entity
-// references of a resource, which only group its attributes.
+// of fields, in the bits of a NaN, and in whether they write an all-zero ID or a field that has its default value. The plug-ins
+// also omit the entity references of a resource, which only group its attributes, and the agent removes the breadcrumb from their links.
 func HashContent(source *Source, span []byte) uint64 {
 	return hashWords(hashMessage(source.Resource, schema.ResourceSpans, 0), hashMessage(source.Scope, schema.ScopeSpans, 0), hashMessage(span, schema.Span, 0))
 }
@@ -37,6 +39,11 @@ func hashMessage(data []byte, message schema.Type, depth int) (sum uint64) {
 			value = 0
 		case valueType == schema.Double && math.IsNaN(math.Float64frombits(value)):
 			value = math.Float64bits(math.NaN())
+		case (valueType == schema.TraceID || valueType == schema.SpanID) && len(bytes.Trim(f.bytes, "\x00")) == 0:
+		case message == schema.Link && f.number == spanTraceState:
+			if traceState := breadcrumb.RemoveMember(bytes.Clone(f.bytes)); len(traceState) > 0 {
+				value = xxhash.Sum64(traceState)
+			}
 		case valueType.IsMessage():
 			value = hashMessage(f.bytes, valueType, depth+1)
 		case len(f.bytes) > 0:
