@@ -16,6 +16,8 @@ const EXPORT_INTERVAL_MS = 150;
 const SETTINGS_INTERVAL_MS = 5000;
 const FLUSH_TIMEOUT_MS = 2000;
 const RESOURCE_TIMEOUT_MS = 1000;
+// A process that records after the SDK's shutdown sends watermarks until it has been idle for this long.
+const EXITING_IDLE_TIMEOUT_MS = 5000;
 const WARNING_INTERVAL_MS = 60_000;
 // Added to the age in an L record. The record is repeated if its delivery takes longer.
 const LOSS_MARGIN_MS = 1000;
@@ -70,7 +72,7 @@ class Exporter {
   #isAttached = false; // The agent has accepted a request.
   /** @type {Promise<unknown> | undefined} */
   #resourceDetection;
-  #isExiting = false;
+  #finalExportTime = Infinity; // From when an empty round is the final export. Finite after a shutdown.
   #hasSentFinalExport = false;
   #lossTime = Infinity;
   #nextWarningTime = 0;
@@ -145,8 +147,10 @@ class Exporter {
 
   /** Delivers the queue, and then the final export in an empty round. */
   async flushBeforeExit() {
-    this.#isExiting = true;
-    if (await this.flush()) await this.flush();
+    this.#finalExportTime = 0;
+    if (!(await this.flush())) return;
+    this.#finalExportTime = 0; // The delivery has postponed it.
+    await this.flush();
   }
 
   /** Sends the queue as the final export during process.exit(), unless the agent could then lack earlier items. */
@@ -232,7 +236,9 @@ class Exporter {
     this.#lossTime = Infinity;
     if (lossTime < Infinity) records.push(`L ${Math.ceil(startTime - lossTime + LOSS_MARGIN_MS)}\n`);
     let isDelivered = true;
-    if (spans.length > 0 || records.length > 0 || (watermark && !this.#isExiting)) {
+    const hasItems = spans.length > 0 || records.length > 0;
+    if (hasItems && this.#finalExportTime < Infinity) this.#finalExportTime = startTime + EXITING_IDLE_TIMEOUT_MS;
+    if (hasItems || (watermark && startTime < this.#finalExportTime)) {
       records.push(`W ${watermark ?? this.#watermark}\n`);
       isDelivered = await this.#deliverRequest(spans, records);
       this.#hasSentFinalExport = false;

@@ -1,6 +1,8 @@
 """A bounded queue of spans and records, and the thread that sends them to the agent in order."""
 
+import atexit
 import logging
+import math
 import multiprocessing.util
 import os
 import threading
@@ -20,6 +22,8 @@ from retrace_otel._size import estimate_span_bytes
 EXPORT_INTERVAL_S = 0.15
 SETTINGS_INTERVAL_S = 5.0
 WARNING_INTERVAL_S = 60.0
+# A process that records after the SDK's shutdown sends watermarks until it has been idle for this long.
+EXITING_IDLE_TIMEOUT_S = 5.0
 # Added to the age in an L record. The record is repeated if its delivery takes longer.
 LOSS_MARGIN_S = 1.0
 BATCH_ITEM_COUNT = 1024
@@ -60,6 +64,7 @@ class Exporter:
         self._start_thread(is_attached=True)
         # Many children end with exec or os._exit, so a child attaches to the agent only with its first record.
         register_fork_handler(self._restart_in_child)
+        atexit.register(self._flush_after_shutdown)
         # A multiprocessing child runs these finalizers instead of the atexit handlers.
         multiprocessing.util.register_after_fork(
             self, lambda _: multiprocessing.util.Finalize(None, self.flush_before_exit, exitpriority=0)
@@ -78,7 +83,7 @@ class Exporter:
         self._watermark = _read_watermark()  # Of the previous round.
         self._is_attached = is_attached  # The agent expects a further request.
         self.is_attachment_confirmed = False  # The agent would report the silent exit of this process.
-        self._is_exiting = False
+        self._final_export_time = math.inf  # From when an empty round is the final export. Finite after a shutdown.
         self._is_detaching = False
         self._encoder = Encoder()
         self._connection = AgentConnection(self._agent)
@@ -125,9 +130,15 @@ class Exporter:
 
     def flush_before_exit(self) -> None:
         """Deliver the queue, and then the final export in an empty round."""
-        self._is_exiting = True
+        self._final_export_time = 0.0
         if self.flush():
+            self._final_export_time = 0.0  # The delivery has postponed it.
             self.flush()
+
+    def _flush_after_shutdown(self) -> None:
+        """Stand in for the SDK's exit handler, which an earlier shutdown has removed."""
+        if self._final_export_time < math.inf and not self._is_failing:
+            self.flush_before_exit()
 
     def flush_inherited_visit(self, parent_visits: InheritedVisits) -> None:
         """Deliver a visit that continues one of the parent process, because a pool ends its workers with a signal.
@@ -201,7 +212,10 @@ class Exporter:
             self._loss_time = None
             records.append(f"L {int((start_time - loss_time + LOSS_MARGIN_S) * 1000)}\n")
         is_delivered = True
-        if spans or records or (watermark and self._is_attached and not self._is_exiting and not self._is_detaching):
+        if (spans or records) and self._final_export_time < math.inf:
+            self._final_export_time = start_time + EXITING_IDLE_TIMEOUT_S
+        is_final_export_due = start_time >= self._final_export_time or self._is_detaching
+        if spans or records or (watermark and self._is_attached and not is_final_export_due):
             self._is_attached = True
             is_delivered = self._deliver_request(spans, [*records, f"W {watermark or self._watermark}\n"])
             self.is_attachment_confirmed |= is_delivered

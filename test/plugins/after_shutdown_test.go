@@ -1,0 +1,58 @@
+package plugins
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/examples/payments/stack"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+// startAfterShutdown returns a process that keeps running after the final export of its SDK's shutdown.
+func startAfterShutdown(t *testing.T, l loader) (*mockAgent, *driver) {
+	agent := startMockAgent(t)
+	arguments := l.buildCommand(t, stack.Untraced, agent.URL)
+	arguments[len(arguments)-1] = "testdata/python/after_shutdown.py"
+	if l.language == stack.Node {
+		arguments[len(arguments)-1] = "testdata/node/after_shutdown.js"
+	}
+	driver := startDriverProcess(t, arguments)
+	agent.takeExports(t, func(e exports) bool { return len(e.spans) == 1 && e.endsWithFinalExport() })
+	return agent, driver
+}
+
+func TestProcessThatRecordsAfterItsShutdownSendsWatermarksUntilItIsIdle(t *testing.T) {
+	runForLoaders(t, []loader{pythonLoader, nodeLoader}, func(t *testing.T, l loader) {
+		agent, driver := startAfterShutdown(t, l)
+		// A pause of the process can leave a period with no idle round, so the next span repeats the check.
+		testutil.WaitUntil(t, "an idle round after a span has a watermark", func() bool {
+			driver.runCommand(t, command{})
+			actual := agent.takeExports(t, func(e exports) bool { return len(e.spans) == 1 && e.endsWithFinalExport() })
+			count := len(actual.watermarks)
+			return count > 2 && actual.watermarks[count-3].recordCount == len(actual.records)
+		})
+	})
+}
+
+func TestExitAfterAShutdownSendsTheLaterSpansAndAFinalExport(t *testing.T) {
+	runForLoaders(t, []loader{pythonLoader, nodeLoader}, func(t *testing.T, l loader) {
+		agent, driver := startAfterShutdown(t, l)
+		driver.runCommand(t, command{})
+		driver.waitForExit(t)
+		require.Len(t, agent.takeExports(t, exports.endsWithFinalExport).spans, 1)
+	})
+}
+
+// The agent reports a kill only if the last request that it has of the process is no final export.
+func TestKillAtTheFirstSpanAfterAShutdownIsReported(t *testing.T) {
+	isControl := testutil.StartKnownIssue(t)
+	agent, driver := startAfterShutdown(t, nodeLoader)
+	driver.runCommand(t, command{})
+	if isControl {
+		agent.takeRecords(t, 1)
+		return
+	}
+	require.NoError(t, driver.process.Process.Kill())
+	require.NotEmpty(t, agent.takeRecords(t, 0).watermarks, "known issue")
+}
