@@ -11,5 +11,6 @@
 - **Remains:** If all voters were down at once and one has not returned, none has a reading of it, and the leader still writes the faster clock. Two clocks do not show which one is wrong,
   and a reading on disk does not either, because no monotonic clock spans a reboot. Trusting the slower one would expire traces early.
 - **Rejected:** Lowering a pack's time once all voters answer. A trigger in between relies on that time and makes no copy of its trace, which would then expire early. It also needs a new catalog command.
+- **Not attempted:** A pack could record each voter's own clock, and expire once a majority has advanced by the retention. That needs a new version of the catalog.
 
 **Open** in that case. `TestFastClockAfterARestartOfAllVoters` is an expected failure.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -138,11 +137,7 @@ func (e endpoints) getBackupSegment(writer http.ResponseWriter, request *http.Re
 	case chunk.End == 0:
 		return &client.Error{StatusCode: http.StatusGone, Code: httpapi.CodeNotFound, Message: "pack " + pack.String() + " has expired"}
 	}
-	prefix := binary.LittleEndian.AppendUint64(nil, uint64(chunk.End))
-	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(prefix)+len(chunk.Segment)))
-	_, _ = writer.Write(prefix)
-	_, _ = writer.Write(chunk.Segment) // The client detects a short body.
+	chunk.WriteResponse(writer)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,10 +23,18 @@ import (
 var (
 	backupListOperation = shardOperation[struct{}, store.BackupLog]{"/shard/v1/backup-list", (*replica).waitForReadIndex, (*replica).listBackupPacks}
 	// The response is a slice of one element, because peerrpc encodes only slices in binary.
-	backupReadOperation = shardOperation[store.BackupRange, []store.BackupChunk]{"/shard/v1/backup-read", (*replica).waitForReadIndex, (*replica).readBackupChunk}
+	backupReadOperation = shardOperation[backupRequest, []store.BackupChunk]{"/shard/v1/backup-read", (*replica).waitForReadIndex, (*replica).readBackupChunk}
 	// Its pages reach another node through serveImport, because they may exceed the limit of a JSON request.
 	importOperation = shardOperation[importRequest, store.ImportResult]{"/shard/v1/import", (*replica).confirmLeadership, (*replica).importPages}
 )
+
+const backupStreamPath = "/shard/v1/backup-stream"
+
+type backupRequest struct {
+	store.BackupRange
+	// AllowsStream says that the sender handles store.BackupChunk.StreamBytes, which earlier releases do not.
+	AllowsStream bool
+}
 
 type importRequest struct {
 	pages   []segment.Page
@@ -36,8 +45,13 @@ func (r *replica) listBackupPacks(ctx context.Context, _ struct{}) (store.Backup
 	return r.store.ListBackupPacks(ctx)
 }
 
-func (r *replica) readBackupChunk(ctx context.Context, selected store.BackupRange) ([]store.BackupChunk, error) {
-	chunk, err := r.store.ReadBackupChunk(ctx, selected)
+func (r *replica) readBackupChunk(ctx context.Context, request backupRequest) ([]store.BackupChunk, error) {
+	readChunk := r.store.ReadBackupChunk
+	if request.AllowsStream {
+		readChunk = r.store.StreamBackupChunk
+	}
+	chunk, err := readChunk(ctx, request.BackupRange)
+	chunk.StreamAddress = r.node.cluster.GetSelf().Address
 	return []store.BackupChunk{chunk}, err
 }
 
@@ -63,11 +77,47 @@ func (n *Node) ReadBackupChunk(ctx context.Context, shard int, selected store.Ba
 	if shards, _ := n.listShardIndexes(); shard >= len(shards) {
 		return store.BackupChunk{}, fmt.Errorf("%w: shard is %d, expected less than %d", peerrpc.ErrInvalidRequest, shard, len(shards))
 	}
-	chunks, _, err := backupReadOperation.run(ctx, n, shard, selected)
+	chunks, _, err := backupReadOperation.run(ctx, n, shard, backupRequest{selected, true})
 	if err != nil {
 		return store.BackupChunk{}, err
 	}
+	if chunks[0].StreamBytes > 0 && chunks[0].WriteStream == nil {
+		return n.openBackupStream(ctx, chunks[0].StreamAddress, shard, selected)
+	}
 	return chunks[0], nil
+}
+
+// openBackupStream repeats a read on another node, because its response to backupReadOperation cannot hold a stream. The end of ctx releases it.
+func (n *Node) openBackupStream(ctx context.Context, address string, shard int, selected store.BackupRange) (chunk store.BackupChunk, err error) {
+	response, err := peerrpc.OpenStream(ctx, n.network.Client(), address, backupStreamPath, forwardedRequest[backupRequest]{shard, backupRequest{selected, true}})
+	if err != nil {
+		return chunk, err
+	}
+	context.AfterFunc(ctx, func() { response.Body.Close() })
+	if err := binary.Read(response.Body, binary.LittleEndian, &chunk.End); err != nil || response.ContentLength < 0 {
+		return store.BackupChunk{}, errors.Join(err, fmt.Errorf("response of %s%s lacks its length or its end offset", address, backupStreamPath))
+	}
+	chunk.StreamBytes, chunk.WriteStream = response.ContentLength-int64(binary.Size(chunk.End)), func(output io.Writer) error {
+		_, err := io.Copy(output, response.Body)
+		return err
+	}
+	return chunk, nil
+}
+
+// serveBackupStream answers openBackupStream with store.BackupChunk.End and the segment.
+func (n *Node) serveBackupStream(writer http.ResponseWriter, request *http.Request) {
+	const maxRequestBytes = 4 << 10
+	var forwarded forwardedRequest[backupRequest]
+	var chunks []store.BackupChunk
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxRequestBytes))
+	if err = errors.Join(err, json.Unmarshal(body, &forwarded)); err == nil {
+		chunks, err = backupReadOperation.runLocally(request.Context(), n, forwarded, func() {})
+	}
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	chunks[0].WriteResponse(writer)
 }
 
 // ReserveImport reserves the memory to import a segment of segmentBytes, which is negative if it is unknown.

@@ -77,10 +77,10 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 		Remedy: "Wait before you stop another coordinator. If this lasts, repair the network between the coordinators.",
 	}, {
 		Severity: model.HealthDegraded, Code: "fragments_degraded",
-		Cause: describeMatches("Shards with absent, damaged or unverified fragments", status.Shards,
+		Cause: describeMatches("Shards with absent, damaged or unverified fragments or S3 objects", status.Shards,
 			func(s model.ShardStatus) (any, bool) { return s.Shard, s.DegradedBytes > 0 }),
-		Impact: "Their traces survive fewer faults, and one with too few intact fragments cannot be read.",
-		Remedy: "Start all coordinators and wait for the repair. If this lasts, read the leader's log. For fragments that are gone, see `retrace admin force-recovery`.",
+		Impact: "Their traces survive fewer faults, and one with too few intact fragments or a damaged object cannot be read.",
+		Remedy: "Start all coordinators and wait for the repair. If this lasts, read the leader's log. For fragments or objects that are gone, see `retrace admin force-recovery`.",
 	}, {
 		Severity: model.HealthDegraded, Code: "triggers_refused",
 		Cause: describeMatches("Trigger names with refusals in the last 10 s", status.Triggers,

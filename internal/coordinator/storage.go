@@ -28,6 +28,7 @@ func (n *Node) registerStorageHandlers(mux *http.ServeMux) {
 	n.registerDeletionLogHandlers(mux)
 	backupListOperation.register(n, mux)
 	backupReadOperation.register(n, mux)
+	mux.HandleFunc("POST "+backupStreamPath, n.serveBackupStream)
 	importOperation.register(n, mux)
 	mux.HandleFunc("POST "+importOperation.path+"/{arguments}", n.serveImport)
 }

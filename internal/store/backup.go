@@ -3,13 +3,20 @@ package store
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"io"
+	"math"
+	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
 // A chunk ends with the segment that reaches one of these limits.
@@ -17,6 +24,9 @@ const (
 	maxChunkBytes        = 8 << 20
 	maxChunkSegmentCount = 512
 )
+
+// wholeSegmentDivisor divides --memory-limit into the size of a segment, or of a payload, above which a backup streams the large pages.
+const wholeSegmentDivisor = 64
 
 // BackupPack describes the committed part of one pack to a backup.
 type BackupPack struct {
@@ -48,6 +58,24 @@ type BackupChunk struct {
 	Segment []byte
 	// End is the offset after the prefix. It is zero if the pack has expired.
 	End int64
+	// StreamBytes is zero, or the length of a segment with a large page. WriteStream then replaces Segment, and uses the context of the read.
+	StreamBytes int64
+	WriteStream func(io.Writer) error
+	// StreamAddress is the cluster address of the node that has read the chunk. WriteStream does not reach another node.
+	StreamAddress string
+}
+
+// WriteResponse sends End as a little-endian u64, and the segment. After an error the body is short, which the client detects.
+func (chunk *BackupChunk) WriteResponse(writer http.ResponseWriter) {
+	prefix := binary.LittleEndian.AppendUint64(nil, uint64(chunk.End))
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Content-Length", strconv.FormatInt(int64(len(prefix)+len(chunk.Segment))+chunk.StreamBytes, 10))
+	_, _ = writer.Write(prefix)
+	if chunk.StreamBytes > 0 {
+		_ = chunk.WriteStream(writer)
+	} else {
+		_, _ = writer.Write(chunk.Segment)
+	}
 }
 
 // ListBackupPacks describes all packs.
@@ -88,7 +116,17 @@ func getLossVersion(pack catalog.Pack, damagedBlobs []catalog.Blob) int64 {
 }
 
 // ReadBackupChunk leaves out deleted traces, and marks those that lost data as a read does.
-func (s *Shard) ReadBackupChunk(ctx context.Context, selected BackupRange) (chunk BackupChunk, err error) {
+func (s *Shard) ReadBackupChunk(ctx context.Context, selected BackupRange) (BackupChunk, error) {
+	return s.readBackupChunk(ctx, selected, math.MaxInt64)
+}
+
+// StreamBackupChunk is ReadBackupChunk for a caller that handles BackupChunk.StreamBytes.
+func (s *Shard) StreamBackupChunk(ctx context.Context, selected BackupRange) (BackupChunk, error) {
+	return s.readBackupChunk(ctx, selected, max(segment.StreamBufferBytes, s.node.config.MemoryLimitBytes/wholeSegmentDivisor))
+}
+
+// readBackupChunk streams the large pages of a segment that exceeds maxWholeBytes, or has such a payload.
+func (s *Shard) readBackupChunk(ctx context.Context, selected BackupRange, maxWholeBytes int64) (chunk BackupChunk, err error) {
 	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		pack, found := state.FindPack(selected.Pack)
 		if chunk = (BackupChunk{}); state.IsGarbage(selected.Pack) {
@@ -97,12 +135,12 @@ func (s *Shard) ReadBackupChunk(ctx context.Context, selected BackupRange) (chun
 		if !found || selected.Extent.Start < 0 || selected.Extent.Length() <= 0 || selected.Extent.End > pack.Length {
 			return fmt.Errorf("the pack has %d bytes", pack.Length)
 		}
-		traces, end, err := s.readSegments(ctx, state, pack, selected.Extent)
+		traces, end, err := s.readSegments(ctx, state, pack, selected.Extent, maxWholeBytes)
 		if err == nil {
 			traces, err = s.readLivePayloads(ctx, state, traces)
 		}
 		if chunk.End = end; err == nil {
-			chunk.Segment, err = encodeBackupSegment(traces)
+			err = chunk.setSegment(traces)
 		}
 		return err
 	})
@@ -115,7 +153,7 @@ func (s *Shard) ReadBackupChunk(ctx context.Context, selected BackupRange) (chun
 // readLivePayloads completes the result of readSegments. An interrupted purge may have erased the payload of an expired trace and left
 // its page, so after a failure it leaves out such pages.
 func (s *Shard) readLivePayloads(ctx context.Context, state *catalog.Catalog, traces []tracePages) ([]tracePages, error) {
-	failure := s.readPayloads(ctx, state, traces, &lookupBudget{})
+	failure := s.readBackupData(ctx, state, traces)
 	var live []tracePages
 	for _, trace := range traces {
 		if page := &trace.pages[0]; page.Header.Revision > 1 && len(page.Earlier) == 0 && (failure != nil || len(trace.payloadLosses) > 0) {
@@ -128,17 +166,20 @@ func (s *Shard) readLivePayloads(ctx context.Context, state *catalog.Catalog, tr
 		live = append(live, trace)
 	}
 	if failure != nil && len(live) < len(traces) {
-		failure = s.readPayloads(ctx, state, live, &lookupBudget{})
+		failure = s.readBackupData(ctx, state, live)
 	}
 	return live, failure
 }
 
 // readSegments returns each live page of the first segments in extent as a trace of its own, and their end. The firstPosition
 // of each is the last byte of its segment.
-func (s *Shard) readSegments(ctx context.Context, state *catalog.Catalog, pack catalog.Pack, extent catalog.Extent) (traces []tracePages, offset int64, err error) {
+func (s *Shard) readSegments(
+	ctx context.Context, state *catalog.Catalog, pack catalog.Pack, extent catalog.Extent, maxWholeBytes int64,
+) (traces []tracePages, offset int64, err error) {
 	reader := traceReader{packs: s.backend.NewReader(), state: state}
 	defer reader.packs.Close()
 	hasLoss := state.HasLoss()
+	hasLargePayload := func(page segment.Page) bool { return page.Payload.Range.Length() > maxWholeBytes }
 	var size int64
 	offset = extent.Start
 	for count := 0; offset < extent.End && size < maxChunkBytes && count < maxChunkSegmentCount; count++ {
@@ -148,7 +189,13 @@ func (s *Shard) readSegments(ctx context.Context, state *catalog.Catalog, pack c
 		}
 		var pages []segment.Page
 		header, err := s.readSegmentHeader(ctx, reader.packs, pack.ID, offset)
-		if err == nil {
+		var isLarge bool
+		if err == nil && header.Length > maxWholeBytes {
+			err = s.readFooter(ctx, reader.packs, pack.ID, offset, func(_ catalog.Extent, footer table.Decoded) {
+				isLarge = slices.ContainsFunc(footer.ListRows(), func(row table.Row) bool { return row.PageLength > segment.StreamBufferBytes })
+			})
+		}
+		if err == nil && !isLarge {
 			err = reader.packs.Read(ctx, pack.ID, offset, make([]byte, header.Length), func(data []byte) (err error) {
 				// This copy may predate an erasure whose tombstone has expired.
 				if err = segment.ErasePages(data, header.Location, pack.Erased); err == nil {
@@ -157,9 +204,13 @@ func (s *Shard) readSegments(ctx context.Context, state *catalog.Catalog, pack c
 				return err
 			})
 		}
+		var largePages map[int]index.Location
+		if err == nil && (isLarge || slices.ContainsFunc(pages, hasLargePayload)) {
+			pages, largePages, err = s.readPagesSeparately(ctx, &reader, pack, offset)
+		}
 		for index := 0; index < len(pages) && err == nil; index++ {
 			if id := pages[index].Header.TraceID; !state.IsDeleted(id) && pages[index].Header.Revision != discardedRevision {
-				trace := tracePages{firstPosition: pack.Position + offset + header.Length - 1}
+				trace := tracePages{firstPosition: pack.Position + offset + header.Length - 1, largePage: largePages[index]}
 				if hasLoss {
 					trace.segmentLoss, err = s.findLosses(ctx, &reader, id)
 				}
@@ -176,6 +227,50 @@ func (s *Shard) readSegments(ctx context.Context, state *catalog.Catalog, pack c
 	return traces, offset, nil
 }
 
+// readPagesSeparately returns the pages of the segment at offset. Those in largePages, by their index, lack their span data.
+func (s *Shard) readPagesSeparately(
+	ctx context.Context, reader *traceReader, pack catalog.Pack, offset int64,
+) (pages []segment.Page, largePages map[int]index.Location, err error) {
+	var rows []table.Row
+	if err := s.readFooter(ctx, reader.packs, pack.ID, offset, func(_ catalog.Extent, footer table.Decoded) { rows = footer.ListRows() }); err != nil {
+		return nil, nil, err
+	}
+	largePages, pageReader := make(map[int]index.Location), traceReader{packs: reader.packs, state: reader.state}
+	for _, row := range rows {
+		location := index.Location{Position: pack.Position + offset + int64(row.PageOffset), Length: row.PageLength}
+		pageReader.withData = location.Length <= segment.StreamBufferBytes
+		page, found, err := pageReader.readPage(ctx, row.TraceID, location)
+		if pageReader.buffer = nil; err != nil {
+			return nil, nil, err
+		} else if !found { // It is erased.
+			continue
+		}
+		if !pageReader.withData || page.Payload.Range.Length() > segment.StreamBufferBytes {
+			largePages[len(pages)] = location
+		}
+		pages = append(pages, page)
+	}
+	return pages, largePages, nil
+}
+
+// readBackupData is readPayloads for the result of readSegments, whose large pages get model.HostData.LoadBlocks. It may be repeated after an error.
+func (s *Shard) readBackupData(ctx context.Context, state *catalog.Catalog, traces []tracePages) error {
+	for rank := range traces {
+		trace := &traces[rank]
+		if trace.largePage.Length == 0 || trace.positions != nil {
+			continue
+		}
+		attached := tracePages{pages: slices.Clone(trace.pages), positions: []int64{trace.largePage.Position}, payloadLosses: trace.payloadLosses}
+		loader := &pageLoader{shard: s, id: trace.pages[0].Header.TraceID}
+		if err := loader.attachToTrace(ctx, &attached, []index.Location{trace.largePage}); err != nil {
+			return err
+		}
+		trace.pages[0], trace.positions, trace.payloadLosses = attached.pages[0], attached.positions, attached.payloadLosses
+		trace.pages[0].Payload = segment.Pointer{} // The loader keeps it in attached.
+	}
+	return s.readPayloads(ctx, state, traces, &lookupBudget{})
+}
+
 // findLosses reports whether a lost segment may have held another page of the trace.
 func (s *Shard) findLosses(ctx context.Context, reader *traceReader, id model.TraceID) (history.Loss, error) {
 	locations, err := s.index.FindPages(reader.state, []model.TraceID{id})
@@ -186,14 +281,22 @@ func (s *Shard) findLosses(ctx context.Context, reader *traceReader, id model.Tr
 	return trace.segmentLoss, err
 }
 
-func encodeBackupSegment(traces []tracePages) ([]byte, error) {
+func (chunk *BackupChunk) setSegment(traces []tracePages) error {
 	pages := make([]segment.Page, len(traces))
 	for index := range traces {
 		revisions, err := traces[index].listStoredRevisions()
 		if err != nil {
-			return nil, err
+			return err
 		}
 		pages[index] = segment.Page{Revision: revisions[len(revisions)-1], Earlier: revisions[:len(revisions)-1]}
 	}
-	return segment.EncodePages(pages, true), nil
+	if !slices.ContainsFunc(traces, func(trace tracePages) bool { return trace.largePage.Length > 0 }) {
+		chunk.Segment = segment.EncodePages(pages, true)
+		return nil
+	}
+	stream, err := segment.NewStream(pages)
+	if err == nil {
+		chunk.StreamBytes, chunk.WriteStream = stream.Length, stream.WriteSegment
+	}
+	return err
 }

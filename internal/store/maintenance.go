@@ -41,6 +41,9 @@ func (s *Shard) startMaintenance() {
 		previousState = s.getCatalog()
 		return err
 	})
+	if s.node.bucket != nil {
+		s.startTask("inspect bucket damage", nil, s.inspectBucketDamage)
+	}
 	s.startTask("close blobs", nil, func() error { return s.blobs.CloseBlobs(s.ctx) })
 	s.startTask("audit blobs", nil, func() error { return s.blobs.Audit(s.ctx) })
 	s.startTask("scrub blobs", nil, func() error { return s.blobs.Scrub(s.ctx) })
@@ -81,9 +84,11 @@ func (s *Shard) limitIndexMemory() error {
 	return s.sealPack(s.ctx, term, open)
 }
 
-// CountDegradedBytes returns the size of the fragments that are unreachable, damaged or yet to be added. It is zero unless this
-// replica leads.
-func (s *Shard) CountDegradedBytes() int64 { return s.blobs.CountDegradedBytes() }
+// CountDegradedBytes returns the size of the fragments that are unreachable, damaged or yet to be added, which only a leader knows, or of the
+// segments that were found damaged in a bucket.
+func (s *Shard) CountDegradedBytes() int64 {
+	return s.blobs.CountDegradedBytes() + s.countBucketDamage(s.getCatalog())
+}
 
 // compactIndex pauses on a full disk, because a merge needs space for a second copy of its runs.
 func (s *Shard) compactIndex() error {
@@ -127,7 +132,7 @@ func (s *Shard) updateGauges() {
 	gauges.storedBytes.WithLabelValues(s.label).Set(float64(state.GetSize()))
 	gauges.degradedBytes.WithLabelValues(s.label).Set(float64(s.blobs.CountDegradedBytes()))
 	gauges.unreadableBytes.WithLabelValues(s.label).Set(float64(s.blobs.CountUnreadableBytes()))
-	gauges.missingBytes.WithLabelValues(s.label).Set(float64(s.backend.CountMissingBytes(state)))
+	gauges.missingBytes.WithLabelValues(s.label).Set(float64(s.backend.CountMissingBytes(state) + s.countBucketDamage(state)))
 	gauges.lostBytes.WithLabelValues(s.label).Set(float64(lostBytes))
 	gauges.full.WithLabelValues(s.label).Set(float64(full))
 	if s.node.config.RetainUnexported {

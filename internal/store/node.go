@@ -32,7 +32,11 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
-const pathPrefix = "/store/v1/"
+const (
+	pathPrefix = "/store/v1/"
+	// bucketMemoryDivisor divides --memory-limit into the memory for the objects that the shards rewrite.
+	bucketMemoryDivisor = 4
+)
 
 // Member is a coordinator of the cluster.
 type Member = erasure.Member
@@ -100,6 +104,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 		if node.bucket, err = s3.NewBucket(config.S3); err != nil {
 			return nil, fmt.Errorf("configure store: %w", err)
 		}
+		node.bucket.LimitMemory(config.MemoryLimitBytes / bucketMemoryDivisor)
 		node.access.failure.Store(&errAccessUnchecked)
 	}
 	mux.Handle(pathPrefix+"{log}/", transport.RequireRole(transport.RoleCoordinator, http.HandlerFunc(node.routeRequest)))
@@ -111,7 +116,7 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 	node.coordinator = coordinator
 	node.holders = erasure.NewCluster(erasure.ClusterOptions{
 		LocalName: node.name, Network: node.network, IsDiskLow: node.disk.isLow.Load, Logger: node.logger,
-		GetTopology: coordinator.GetStorageTopology, MinParity: node.config.Parity, MinSlowDelay: node.minSlowDelay,
+		GetTopology: coordinator.GetStorageTopology, MinParity: node.config.Parity, MinSlowDelay: node.minSlowDelay, MemoryLimitBytes: node.config.MemoryLimitBytes,
 		Disk: &fragment.Disk{
 			Directory: directory, ScrubReader: node.scrubReader, HasSpace: node.disk.hasSpace, Logger: node.logger, CorruptBytes: node.metrics.corruptBytes,
 		},

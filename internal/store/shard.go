@@ -27,6 +27,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
+// repairBufferDivisor divides --memory-limit into the memory for the repair of one shard. All shards of a node may need one at once.
+const repairBufferDivisor = 256
+
 // Replica is a member of a shard's Raft group.
 type Replica = peer.Replica
 
@@ -115,6 +118,7 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 	s.loadCheckedPack()
 	s.mux.Handle("POST /checked-pack", peerrpc.NewHandler(s.serveCheckedPack))
 	s.mux.Handle("POST /lost-traces", peerrpc.NewHandler(s.serveLostTraces))
+	s.mux.Handle("POST /suspect-segments", peerrpc.NewHandler(s.serveSuspectSegments))
 	s.mux.Handle("POST /time", peerrpc.NewHandler(serveTime))
 	s.mux.Handle("POST /clock-readings", peerrpc.NewHandler(s.serveClockReadings))
 	s.mux.Handle("POST /rewrite-count", peerrpc.NewHandler(s.serveRewriteCount))
@@ -150,7 +154,7 @@ func (s *Shard) openBackend() (backend, error) {
 	}
 	return replicated.Open(replicated.Options{
 		Directory: filepath.Join(s.directory, "packs"), LogID: s.logID, Peers: s.peers, Logger: s.logger,
-		HasSpace:      s.capacity.disk.hasSpace,
+		HasSpace: s.capacity.disk.hasSpace, MaxBufferBytes: s.node.config.MemoryLimitBytes / repairBufferDivisor,
 		ScrubInterval: s.node.config.ScrubInterval, ScrubReader: s.node.scrubReader,
 		RepairedBytes: s.node.metrics.repairedBytes, CorruptBytes: s.node.metrics.corruptBytes,
 	}, s.mux)

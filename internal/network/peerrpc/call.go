@@ -57,6 +57,15 @@ func Post(ctx context.Context, client *http.Client, address, path string, body [
 	return io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
 }
 
+// OpenStream sends request as JSON, and returns a 200 response, whose body the caller must close.
+func OpenStream(ctx context.Context, client *http.Client, address, path string, request any) (*http.Response, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, fmt.Errorf("encode request for %s: %w", path, err)
+	}
+	return sendRequest(ctx, client, address, path, body)
+}
+
 // sendRequest returns a 200 response, whose body the caller must close.
 func sendRequest(ctx context.Context, client *http.Client, address, path string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+path, bytes.NewReader(body))

@@ -65,6 +65,10 @@ func (s *Shard) EraseLostStripes(ctx context.Context, id catalog.BlobID, stripes
 func (s *Shard) eraseData(ctx context.Context, blob catalog.Blob, erased catalog.ExtentSet) error {
 	placement, writable := s.cluster.listWritable()
 	nodes := placement.withParityOf(blob.Layout).completeLayout(make([]string, blob.DataCount), blob.DataCount, writable)
+	if nodes == nil { // The rewrite frees its earlier files, so it may use the space below --min-free-disk.
+		placement, writable = s.cluster.listResponsive(func(status nodeStatus) bool { return status.IsDiskFull })
+		nodes = placement.withParityOf(blob.Layout).completeLayout(make([]string, blob.DataCount), blob.DataCount, writable)
+	}
 	if nodes == nil {
 		return fmt.Errorf("rewrite blob %s: only %d of %d coordinators can take fragments", blob.ID, len(writable), len(placement.ring))
 	}

@@ -19,6 +19,8 @@ const (
 	maxIdleStreamCount = 64
 	// maxConcurrentRebuilds bounds the memory of a node's repairs, each of which holds one blob.
 	maxConcurrentRebuilds = 2
+	// minMemoryPerRebuild allows for the copies of a full blob, and for the fragments that other leaders send meanwhile.
+	minMemoryPerRebuild = 512 << 20
 	// A node that was slow or failed a write is avoided for a time that doubles while it keeps doing so.
 	minAvoidance = 2 * time.Second
 	maxAvoidance = 32 * time.Second
@@ -44,6 +46,8 @@ type ClusterOptions struct {
 	MinParity int
 	// MinSlowDelay is the latency below which no node is slow, and no poll or write times out.
 	MinSlowDelay time.Duration
+	// MemoryLimitBytes is that of the process, or zero.
+	MemoryLimitBytes int64
 	// IsDiskLow reports whether this node should get no new blobs.
 	IsDiskLow func() bool
 	Logger    *slog.Logger
@@ -87,8 +91,12 @@ type Cluster struct {
 
 // NewCluster returns a view without members. Poll fills it.
 func NewCluster(options ClusterOptions) *Cluster {
+	rebuildCount := int64(maxConcurrentRebuilds)
+	if options.MemoryLimitBytes > 0 {
+		rebuildCount = min(rebuildCount, max(1, options.MemoryLimitBytes/minMemoryPerRebuild))
+	}
 	return &Cluster{
-		ClusterOptions: options, incarnation: rand.Uint64(), rebuilds: semaphore.NewWeighted(maxConcurrentRebuilds),
+		ClusterOptions: options, incarnation: rand.Uint64(), rebuilds: semaphore.NewWeighted(rebuildCount),
 		placement: &placement{}, nodes: make(map[string]*nodeState), shards: make(map[*Shard]bool), confirmedShards: make(map[int]bool),
 	}
 }
@@ -150,11 +158,16 @@ func (c *Cluster) getView() clusterView {
 
 // listWritable returns the placement, and the members that should get new fragments, in the order of its ring.
 func (c *Cluster) listWritable() (*placement, []string) {
+	return c.listResponsive(func(status nodeStatus) bool { return status.IsDiskLow })
+}
+
+// listResponsive is listWritable with another condition on the disk.
+func (c *Cluster) listResponsive(isExcluded func(nodeStatus) bool) (*placement, []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
 	return c.placement, slices.DeleteFunc(slices.Clone(c.placement.ring), func(name string) bool {
-		return !c.nodes[name].isResponsive(now) || c.nodes[name].status.IsDiskLow
+		return !c.nodes[name].isResponsive(now) || isExcluded(c.nodes[name].status)
 	})
 }
 

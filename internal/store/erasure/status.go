@@ -30,7 +30,7 @@ type statusRequest struct {
 
 type nodeStatus struct {
 	Incarnation, DamageCount uint64
-	IsDiskLow                bool
+	IsDiskLow, IsDiskFull    bool
 	// ConfirmedShards lists the shards whose leader, on this node, has found all fragments of the sender intact.
 	ConfirmedShards []int
 }
@@ -49,7 +49,7 @@ func (c *Cluster) serveStatus(_ context.Context, request statusRequest) (nodeSta
 	if !c.placement.isMember(request.Name) {
 		c.addNodeLocked(request.Name, request.Address).lastSeenAt = time.Now()
 	}
-	status := nodeStatus{Incarnation: c.incarnation, DamageCount: c.Disk.GetDamageCount(), IsDiskLow: c.IsDiskLow()}
+	status := nodeStatus{Incarnation: c.incarnation, DamageCount: c.Disk.GetDamageCount(), IsDiskLow: c.IsDiskLow(), IsDiskFull: !c.Disk.HasSpace()}
 	for shard := range c.shards {
 		if shard.confirmsFragments(request.Name, request.Incarnation) {
 			status.ConfirmedShards = append(status.ConfirmedShards, shard.Number)

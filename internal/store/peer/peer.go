@@ -88,24 +88,43 @@ func (c *Client) DialStream(ctx context.Context, replica Replica, path string) (
 // Fetch returns the body of a GET response, which must state a length of at most segment.MaxBytes. It reuses the
 // memory of buffer.
 func (c *Client) Fetch(ctx context.Context, replica Replica, path string, buffer []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+replica.Address+c.PathPrefix+path, nil)
+	err := c.readBody(ctx, replica, path, func(body io.Reader, length int) error {
+		buffer = slices.Grow(buffer[:0], length)[:length]
+		_, err := io.ReadFull(body, buffer)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
+	return buffer, nil
+}
+
+// CopyBody is Fetch into output.
+func (c *Client) CopyBody(ctx context.Context, replica Replica, path string, output io.Writer) error {
+	return c.readBody(ctx, replica, path, func(body io.Reader, length int) error {
+		_, err := io.CopyN(output, body, int64(length))
+		return err
+	})
+}
+
+func (c *Client) readBody(ctx context.Context, replica Replica, path string, read func(body io.Reader, length int) error) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+replica.Address+c.PathPrefix+path, nil)
+	if err != nil {
+		return err
+	}
 	response, err := c.Network.Client().Do(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
 	length := int(response.ContentLength)
 	if response.StatusCode != http.StatusOK || length < 0 || length > segment.MaxBytes {
-		return nil, fmt.Errorf("get %s from %s: status %d, content length %d", path, replica.Name, response.StatusCode, length)
+		return fmt.Errorf("get %s from %s: status %d, content length %d", path, replica.Name, response.StatusCode, length)
 	}
-	body := slices.Grow(buffer[:0], length)[:length]
-	if _, err := io.ReadFull(response.Body, body); err != nil {
-		return nil, fmt.Errorf("get %s from %s: %w", path, replica.Name, err)
+	if err := read(response.Body, length); err != nil {
+		return fmt.Errorf("get %s from %s: %w", path, replica.Name, err)
 	}
-	return body, nil
+	return nil
 }
 
 // FetchFromAny fetches path from peers until accept, which runs on the calling goroutine, returns nil for a body.

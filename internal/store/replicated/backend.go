@@ -30,6 +30,8 @@ type Options struct {
 	Peers     *peer.Client
 	// HasSpace reports whether the disk can take segments without endangering the Raft log.
 	HasSpace func() bool
+	// MaxBufferBytes is the size above which a repair uses a temporary file in place of memory. Zero means no limit.
+	MaxBufferBytes int64
 	// ScrubInterval is the longest time in which every pack is verified once.
 	ScrubInterval time.Duration
 	ScrubReader   scrub.Reader
@@ -63,6 +65,7 @@ func Open(options Options, mux *http.ServeMux) (*Backend, error) {
 	}
 	b := &Backend{Options: options, disk: local, targets: make(map[string]*target)}
 	b.ctx, b.cancel = context.WithCancel(context.Background())
+	b.reportCorruptionAtStart()
 	b.rejectionLog.Interval = 10 * time.Second
 	b.scrubSchedule = scrub.NewSchedule(options.ScrubInterval, time.Now())
 	mux.Handle("/segments", peer.RequireNode(b.Peers.LocalName, peer.NewStreamHandler(b.receiveSegment)))

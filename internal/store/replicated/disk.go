@@ -148,7 +148,14 @@ func (d *disk) markIncoming(header segment.Header) (unmark func()) {
 
 // write makes whole, valid segments durable.
 func (d *disk) write(id catalog.PackID, offset int64, data []byte) error {
-	extent := catalog.Extent{Start: offset, End: offset + int64(len(data))}
+	return d.writeExtent(id, catalog.Extent{Start: offset, End: offset + int64(len(data))}, func(file *os.File) error {
+		_, err := file.WriteAt(data, offset)
+		return err
+	})
+}
+
+// writeExtent is write for the bytes that writeBytes puts at extent.
+func (d *disk) writeExtent(id catalog.PackID, extent catalog.Extent, writeBytes func(*os.File) error) error {
 	held := d.getState(id).held
 	if held.Contains(extent) {
 		return nil
@@ -165,7 +172,7 @@ func (d *disk) write(id catalog.PackID, offset int64, data []byte) error {
 		return file, err
 	}
 	err := d.openFiles.Write(id, openFile, func(file *os.File, _ int64) error {
-		if _, err := file.WriteAt(data, offset); err != nil {
+		if err := writeBytes(file); err != nil {
 			return err
 		}
 		return d.syncFile(file)
@@ -192,12 +199,26 @@ func (d *disk) scanPack(id catalog.PackID, limitRate readLimiter) (valid catalog
 		if limitRate != nil {
 			input = limitRate(file)
 		}
-		valid, err = segment.ScanValidExtents(input, segment.Location{LogID: d.logID, Pack: id})
+		valid, err = segment.ScanValidExtents(io.NewSectionReader(input, 0, segment.MaxBytes), segment.Location{LogID: d.logID, Pack: id})
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
 	return valid, nil
+}
+
+// findCorruptExtents reads only the bytes that are not held.
+func (d *disk) findCorruptExtents(id catalog.PackID) (catalog.ExtentSet, error) {
+	file, err := os.Open(d.getPath(id, packSuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	status, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return segment.FindCorruptExtents(io.NewSectionReader(file, 0, status.Size()), d.logID, id, d.getState(id).held)
 }
 
 func (d *disk) markSuspect(id catalog.PackID) {

@@ -54,15 +54,15 @@ func (d *disk) erasePages(pack catalog.Pack) error {
 	if segment.ArePagesErased(pack.Erased, readAt) {
 		return nil
 	}
-	data, err := os.ReadFile(path)
+	status, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	data = data[:min(int64(len(data)), pack.Length)]
-	if err := segment.ErasePack(data, segment.Location{LogID: d.logID, Pack: pack.ID}, pack); err != nil {
+	erased, err := segment.NewErasedReader(io.NewSectionReader(file, 0, min(status.Size(), pack.Length)), d.logID, pack)
+	if err != nil {
 		d.markSuspect(pack.ID)
 		return err
 	}
 	defer filesystem.DropCache(path)
-	return durable.CreateFile(path, func(output *os.File) error { return filesystem.WriteSparse(output, data) })
+	return durable.CreateFile(path, func(output *os.File) error { return filesystem.CopySparse(output, erased) })
 }

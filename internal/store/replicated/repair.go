@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -33,10 +34,25 @@ func (b *Backend) scrubPacks(ctx context.Context, state *catalog.Catalog) {
 		if err != nil {
 			b.Logger.Warn("pack verification failed", "pack", id, "error", err)
 		}
-		for _, extent := range damaged {
-			b.CorruptBytes.Add(float64(extent.Length()))
-			b.Logger.Error("segments are corrupt and will be repaired", "pack", id, "offset", extent.Start, "length", extent.Length())
+		b.reportCorruption(id, damaged)
+	}
+}
+
+func (b *Backend) reportCorruption(id catalog.PackID, damaged catalog.ExtentSet) {
+	for _, extent := range damaged {
+		b.CorruptBytes.Add(float64(extent.Length()))
+		b.Logger.Error("segments are corrupt and will be repaired", "pack", id, "offset", extent.Start, "length", extent.Length())
+	}
+}
+
+// reportCorruptionAtStart covers the packs that openDisk has scanned. Their damaged segments are not held, so no scrub finds them.
+func (b *Backend) reportCorruptionAtStart() {
+	for _, id := range b.disk.listPacks(func(_ catalog.PackID, local packState) bool { return !local.complete }) {
+		corrupt, err := b.disk.findCorruptExtents(id)
+		if err != nil {
+			b.Logger.Warn("pack verification failed", "pack", id, "error", err)
 		}
+		b.reportCorruption(id, corrupt)
 	}
 }
 
@@ -156,6 +172,9 @@ func (b *Backend) fetchPacks(ctx context.Context, packs []catalog.Pack, sources 
 func (b *Backend) fetchExtent(ctx context.Context, source peer.Replica, id catalog.PackID, extent catalog.Extent, buffer *[]byte) error {
 	ctx, cancel := context.WithTimeout(ctx, peer.GetTransferTimeout(extent.Length()))
 	defer cancel()
+	if b.MaxBufferBytes > 0 && extent.Length() > b.MaxBufferBytes {
+		return b.fetchLargeExtent(ctx, source, id, extent)
+	}
 	data, err := b.Peers.Fetch(ctx, source, formatRangePath(id, extent), *buffer)
 	if err != nil {
 		return err
@@ -163,6 +182,36 @@ func (b *Backend) fetchExtent(ctx context.Context, source peer.Replica, id catal
 	*buffer = data
 	for _, valid := range segment.FindValidExtents(data, segment.Location{LogID: b.LogID, Pack: id, Offset: extent.Start}) {
 		if err := b.disk.write(id, valid.Start, data[valid.Start-extent.Start:valid.End-extent.Start]); err != nil {
+			return err
+		}
+		b.RepairedBytes.Add(float64(valid.Length()))
+	}
+	return nil
+}
+
+// fetchLargeExtent verifies the segments in a temporary file. Unverified bytes must not replace the valid pages of a damaged segment.
+func (b *Backend) fetchLargeExtent(ctx context.Context, source peer.Replica, id catalog.PackID, extent catalog.Extent) error {
+	file, err := os.CreateTemp(b.Directory, "*"+packSuffix+".tmp")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return err
+	}
+	if err := b.Peers.CopyBody(ctx, source, formatRangePath(id, extent), file); err != nil {
+		return err
+	}
+	segments, err := segment.ScanValidExtents(io.NewSectionReader(file, 0, extent.Length()), segment.Location{LogID: b.LogID, Pack: id, Offset: extent.Start})
+	if err != nil {
+		return err
+	}
+	for _, valid := range segments {
+		err := b.disk.writeExtent(id, valid, func(pack *os.File) error {
+			_, err := io.CopyN(io.NewOffsetWriter(pack, valid.Start), io.NewSectionReader(file, valid.Start-extent.Start, valid.Length()), valid.Length())
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		b.RepairedBytes.Add(float64(valid.Length()))

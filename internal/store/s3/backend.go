@@ -42,6 +42,7 @@ type Backend struct {
 	mutex sync.Mutex
 	// listings caches the extents of each pack's objects, in key order. A listing may be incomplete or stale.
 	listings map[catalog.PackID][]catalog.Extent
+	damages  map[catalog.PackID]packDamage
 
 	isRecheckDue atomic.Bool
 	suspects     sync.Map // Has the catalog.PackID of each pack in which a read found invalid bytes.
@@ -63,7 +64,7 @@ type Backend struct {
 func NewBackend(bucket *Bucket, logID uint64) *Backend {
 	prefix := path.Join(strings.Trim(bucket.prefix, "/"), fmt.Sprintf("%016x", logID)) + "/"
 	return &Backend{
-		bucket: bucket, logID: logID, prefix: prefix, listings: make(map[catalog.PackID][]catalog.Extent),
+		bucket: bucket, logID: logID, prefix: prefix, listings: make(map[catalog.PackID][]catalog.Extent), damages: make(map[catalog.PackID]packDamage),
 		erasedBytes: make(map[catalog.PackID]int64), rechecks: make(map[catalog.PackID]recheckSchedule),
 	}
 }

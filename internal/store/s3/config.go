@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/url"
@@ -9,6 +10,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/semaphore"
 )
 
 // Config locates a bucket. It must be equal on all coordinators, apart from the credentials.
@@ -40,6 +42,25 @@ type Bucket struct {
 	prefix string
 	// isVersioned is set once the service has given an object a version ID.
 	isVersioned atomic.Bool
+	// memory is nil, or has memoryBytes for the packs and objects that the shards read whole.
+	memory      *semaphore.Weighted
+	memoryBytes int64
+}
+
+// LimitMemory bounds the memory of all merges, erasures and searches for losses. One that needs more than limitBytes runs alone. It must
+// precede them.
+func (bucket *Bucket) LimitMemory(limitBytes int64) {
+	if limitBytes > 0 {
+		bucket.memory, bucket.memoryBytes = semaphore.NewWeighted(limitBytes), limitBytes
+	}
+}
+
+func (bucket *Bucket) reserveMemory(ctx context.Context, byteCount int64) (release func(), err error) {
+	if bucket.memory == nil {
+		return func() {}, nil
+	}
+	byteCount = min(byteCount, bucket.memoryBytes)
+	return func() { bucket.memory.Release(byteCount) }, bucket.memory.Acquire(ctx, byteCount)
 }
 
 // NewBucket validates config. It sends no request, so a node starts during an outage.

@@ -71,6 +71,11 @@ func (b *Backend) erasePack(ctx context.Context, pack catalog.Pack) (isRewritten
 			return nil
 		}
 		hasChange.Store(true)
+		release, err := b.bucket.reserveMemory(ctx, item.extent.Length())
+		if err != nil {
+			return err
+		}
+		defer release()
 		ctx, cancel := context.WithTimeout(ctx, b.getRewriteTimeout(pack))
 		defer cancel()
 		data := make([]byte, item.extent.Length())

@@ -33,6 +33,14 @@ func (b *Backend) FindLosses(ctx context.Context, state *catalog.Catalog) (losse
 
 // FindInvalidSegments returns the part of candidates for which no object has valid bytes. It reads the whole pack unless candidates is empty.
 func (b *Backend) FindInvalidSegments(ctx context.Context, pack catalog.Pack, candidates catalog.ExtentSet) (catalog.ExtentSet, error) {
+	if len(candidates) == 0 {
+		return candidates, nil
+	}
+	release, err := b.bucket.reserveMemory(ctx, readPackCopyCount*pack.Length)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	// A listing that overlaps the merge of a pack may miss both the old objects and the new one. A pack is merged once.
 	for attempt := 0; attempt < 2 && len(candidates) > 0; attempt++ {
 		objects, err := b.listPackObjects(ctx, pack.ID)

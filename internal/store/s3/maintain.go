@@ -23,6 +23,8 @@ const (
 	sweepTimeout      = 30 * time.Minute
 	// A sealed pack is merged if its mean object size is below minMeanObjectBytes.
 	minMeanObjectBytes = 1 << 20
+	// readPackCopyCount counts the result of readPack, and the objects that it is built from.
+	readPackCopyCount = 2
 )
 
 // Maintain deletes the objects that state rules out and merges sealed packs of small objects, if leading is set.
@@ -109,6 +111,11 @@ func (b *Backend) cleanPack(ctx context.Context, state *catalog.Catalog, objects
 }
 
 func (b *Backend) mergeObjects(ctx context.Context, pack catalog.Pack, objects []object) error {
+	release, err := b.bucket.reserveMemory(ctx, readPackCopyCount*pack.Length)
+	if err != nil {
+		return err
+	}
+	defer release()
 	tags, err := b.listEntityTags(ctx, pack.ID)
 	if err != nil {
 		return fmt.Errorf("list the objects of pack %s: %w", pack.ID, err)

@@ -33,6 +33,7 @@ func (b *Backend) Read(ctx context.Context, id catalog.PackID, offset int64, buf
 	defer func() {
 		if errors.Is(err, checksum.ErrCorrupt) {
 			b.suspects.Store(id, true)
+			b.AddSuspects(catalog.Loss{Pack: id, Extent: catalog.Extent{Start: offset, End: offset + int64(len(buffer))}})
 		}
 	}()
 	ctx, cancel := context.WithTimeout(ctx, peer.GetTransferTimeout(int64(len(buffer))))

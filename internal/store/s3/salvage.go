@@ -26,6 +26,14 @@ type UncommittedRange struct {
 // objectReader reads an object at the offsets of its pack.
 type objectReader func(offset int64, buffer []byte) error
 
+func (b *Backend) newObjectReader(ctx context.Context, item object) objectReader {
+	return func(offset int64, buffer []byte) error {
+		ctx, cancel := context.WithTimeout(ctx, peer.GetTransferTimeout(int64(len(buffer))))
+		defer cancel()
+		return b.getObjectRange(ctx, item, offset, buffer)
+	}
+}
+
 func (read objectReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := read(offset, buffer); err != nil {
 		return 0, err
@@ -82,11 +90,7 @@ func (b *Backend) Salvage(ctx context.Context, selected UncommittedRange, store 
 
 // addSegments adds the pages of the valid segments in extent, which is a part of item, and returns those segments.
 func (batch *salvageBatch) addSegments(ctx context.Context, item object, extent catalog.Extent) (valid catalog.ExtentSet, err error) {
-	readAt := objectReader(func(offset int64, buffer []byte) error {
-		ctx, cancel := context.WithTimeout(ctx, peer.GetTransferTimeout(int64(len(buffer))))
-		defer cancel()
-		return batch.backend.getObjectRange(ctx, item, offset, buffer)
-	})
+	readAt := batch.backend.newObjectReader(ctx, item)
 	start := segment.Location{LogID: batch.backend.logID, Pack: item.pack, Offset: extent.Start}
 	if valid, err = segment.ScanValidExtents(io.NewSectionReader(readAt, extent.Start, extent.Length()), start); err != nil {
 		return nil, err

@@ -32,10 +32,7 @@ func (header *Header) decodeFooter(data []byte) (table.Decoded, error) {
 
 // findErasableExtents returns the segments whose header and footer are valid, even if a page is corrupt.
 func findErasableExtents(data []byte, start Location) catalog.ExtentSet {
-	return findExtents(data, start, func(header *Header, data []byte) error {
-		_, err := header.decodeFooter(data)
-		return err
-	})
+	return findExtents(data, start, hasValidFooter)
 }
 
 // EncodePages returns a segment that has no location and holds all its span data, or nil if there are no pages.
@@ -122,17 +119,12 @@ func ErasePages(data []byte, start Location, erased catalog.ExtentSet) error {
 			if err != nil {
 				return fmt.Errorf("erase pages at offset %d of pack %s: %w", offset, start.Pack, err)
 			}
-			isErased := func(row table.Row) bool {
-				_, found := erased.Find(header.Offset + int64(row.PageOffset))
-				return found
-			}
-			if offset += header.Length; !erased.Contains(header.GetExtent()) && slices.ContainsFunc(footer.ListRows(), isErased) {
-				encoded, filtered := data[offset-start.Offset-header.FooterLength:offset-start.Offset], footer.EncodeWithout(isErased)
-				if len(filtered) > len(encoded) {
-					return fmt.Errorf("footer without erased rows has %d bytes, expected at most %d", len(filtered), len(encoded))
-				}
-				header.bodyChecksum ^= checksum.Compute(data[header.Offset-start.Offset:][HeaderBytes:header.Length]) // Zero unless the body is corrupt.
-				clear(encoded[copy(encoded, filtered):])
+			offset += header.Length
+			original := checksum.Compute(data[header.Offset-start.Offset:][HeaderBytes:header.Length])
+			if isChanged, err := header.removeErasedRows(footer, data[offset-start.Offset-header.FooterLength:offset-start.Offset], erased); err != nil {
+				return err
+			} else if isChanged {
+				header.bodyChecksum ^= original // Zero unless the body is corrupt.
 				headers = append(headers, header)
 			}
 		}
@@ -151,14 +143,11 @@ func ErasePages(data []byte, start Location, erased catalog.ExtentSet) error {
 // ErasePack is ErasePages for pack.Erased. It cannot remove the terms from a segment with a corrupt header or footer. So if one has an erased page, it zeroes
 // that segment once it is lost, and until then fails with checksum.ErrCorrupt.
 func ErasePack(data []byte, start Location, pack catalog.Pack) error {
-	committed := catalog.ExtentSet{{Start: start.Offset, End: start.Offset + int64(len(data))}}.Intersect(catalog.ExtentSet{{End: pack.Length}})
-	for _, invalid := range committed.Subtract(findErasableExtents(data, start)).Subtract(pack.Removed) {
-		if len(pack.Erased.Intersect(catalog.ExtentSet{invalid})) == 0 {
-			continue
-		}
-		if !pack.GetLostExtents().Contains(invalid) {
-			return fmt.Errorf("%w: segment at offset %d of pack %s", checksum.ErrCorrupt, invalid.Start, pack.ID)
-		}
+	cleared, err := listClearedSegments(catalog.Extent{Start: start.Offset, End: start.Offset + int64(len(data))}, findErasableExtents(data, start), pack)
+	if err != nil {
+		return err
+	}
+	for _, invalid := range cleared {
 		clear(data[invalid.Start-start.Offset : invalid.End-start.Offset])
 	}
 	return ErasePages(data, start, pack.Erased)
@@ -166,10 +155,14 @@ func ErasePack(data []byte, start Location, pack catalog.Pack) error {
 
 // ArePagesErased reports whether readAt returns only zeros for pages.
 func ArePagesErased(pages catalog.ExtentSet, readAt func(offset int64, buffer []byte) error) bool {
+	const maxReadBytes = 1 << 20
 	for _, page := range pages {
-		buffer := make([]byte, page.Length())
-		if readAt(page.Start, buffer) != nil || slices.Max(buffer) != 0 {
-			return false
+		buffer := make([]byte, min(page.Length(), maxReadBytes))
+		for offset := page.Start; offset < page.End; offset += maxReadBytes {
+			part := buffer[:min(page.End-offset, maxReadBytes)]
+			if readAt(offset, part) != nil || slices.Max(part) != 0 {
+				return false
+			}
 		}
 	}
 	return true

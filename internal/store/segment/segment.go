@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"sync/atomic"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
@@ -90,27 +91,13 @@ func (header *Header) VerifyBody(data []byte) error {
 
 // FindValidExtents returns the undamaged segments in data, which holds the bytes of a pack from start on.
 func FindValidExtents(data []byte, start Location) catalog.ExtentSet {
-	return findExtents(data, start, (*Header).VerifyBody)
+	return findExtents(data, start, hasValidBody)
 }
 
-// findExtents returns the segments in data that have a valid header and pass verify.
-func findExtents(data []byte, start Location, verify func(*Header, []byte) error) catalog.ExtentSet {
-	var valid catalog.ExtentSet
-	for index := 0; ; {
-		distance := bytes.Index(data[index:], []byte(magic))
-		if distance < 0 {
-			return valid
-		}
-		index += distance
-		expected := Location{start.LogID, start.Pack, start.Offset + int64(index)}
-		header, err := DecodeHeader(data[index:])
-		if err != nil || header.Location != expected || verify(&header, data[index:]) != nil {
-			index += len(magic)
-			continue
-		}
-		valid = valid.Add(header.GetExtent())
-		index += int(header.Length)
-	}
+// findExtents is scanExtents for bytes in memory.
+func findExtents(data []byte, start Location, verify bodyVerifier) catalog.ExtentSet {
+	valid, _ := scanExtents(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), start, verify) // These reads cannot fail.
+	return valid
 }
 
 // Segment is an encoded segment in memory that its Builder owns.

@@ -14,6 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/encoding/compression"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
 // StreamBufferBytes is the memory of ReadPageWithoutData. No longer frame is compressed.
@@ -133,10 +134,35 @@ func discardWithChecksum(input *bufio.Reader, byteCount uint64) (sum uint32, err
 	return sum, nil
 }
 
+// bodyVerifier reads the bytes that follow header, up to the end of its segment.
+type bodyVerifier func(header *Header, body *bufio.Reader) (isValid bool, err error)
+
+func hasValidBody(header *Header, body *bufio.Reader) (bool, error) {
+	sum, err := discardWithChecksum(body, uint64(header.Length-HeaderBytes))
+	return sum == header.bodyChecksum, err
+}
+
+func hasValidFooter(header *Header, body *bufio.Reader) (bool, error) {
+	if _, err := body.Discard(int(header.Length - HeaderBytes - header.FooterLength)); err != nil {
+		return false, err
+	}
+	var footer bytes.Buffer
+	if _, err := io.CopyN(&footer, body, header.FooterLength); err != nil {
+		return false, err
+	}
+	_, err := table.Decode(footer.Bytes())
+	return err == nil, nil
+}
+
 // ScanValidExtents is FindValidExtents for bytes of which it holds only scanBufferBytes. With an error, it returns the segments before it.
-func ScanValidExtents(data io.ReaderAt, start Location) (valid catalog.ExtentSet, err error) {
+func ScanValidExtents(data *io.SectionReader, start Location) (catalog.ExtentSet, error) {
+	return scanExtents(data, start, hasValidBody)
+}
+
+// scanExtents returns the segments in data that have a valid header and pass verify.
+func scanExtents(data *io.SectionReader, start Location, verify bodyVerifier) (valid catalog.ExtentSet, err error) {
 	const scanBufferBytes = 1 << 20
-	input, offset := bufio.NewReaderSize(nil, scanBufferBytes), int64(0)
+	input, offset := bufio.NewReaderSize(nil, int(min(data.Size()+HeaderBytes, scanBufferBytes))), int64(0)
 	seekTo := func(target int64) {
 		input.Reset(io.NewSectionReader(data, target-start.Offset, MaxBytes))
 		offset = target
@@ -164,8 +190,8 @@ func ScanValidExtents(data io.ReaderAt, start Location) (valid catalog.ExtentSet
 			continue
 		}
 		_, _ = input.Discard(HeaderBytes)
-		switch sum, err := discardWithChecksum(input, uint64(header.Length-HeaderBytes)); {
-		case err == nil && sum == header.bodyChecksum:
+		switch isValid, err := verify(&header, input); {
+		case err == nil && isValid:
 			valid, offset = valid.Add(header.GetExtent()), offset+header.Length
 		case err == nil || errors.Is(err, io.EOF):
 			seekTo(offset + int64(len(magic)))

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
 	"testing"
 
@@ -41,7 +42,7 @@ func TestScanOfAPackFindsExactlyItsUndamagedSegments(t *testing.T) {
 			}
 			pack = append(pack, data...)
 		}
-		actual, err := ScanValidExtents(bytes.NewReader(pack), Location{LogID: 1, Pack: id})
+		actual, err := ScanValidExtents(io.NewSectionReader(bytes.NewReader(pack), 0, MaxBytes), Location{LogID: 1, Pack: id})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, "seed %d", seed)
 	}
