@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -24,7 +23,7 @@ func (s *Shard) Delete(ctx context.Context, ids []model.TraceID) error {
 	if count := len(s.getCatalog().Tombstones) + len(ids); count > maxTombstoneCount {
 		return fmt.Errorf("shard %s would have %d deletions within %s, expected at most %d", s.label, count, tombstoneLifetime, maxTombstoneCount)
 	}
-	return s.propose(ctx, catalog.EncodeDelete(ids, time.Now().UnixMicro()))
+	return s.propose(ctx, catalog.EncodeDelete(ids, s.clock.getTime().UnixMicro()))
 }
 
 // RepeatDeletions commits those of tombstones that the shard may have lost in a forced recovery. It keeps a trace that was

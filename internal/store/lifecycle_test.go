@@ -218,7 +218,7 @@ func testPurgeFreesSpace(t *testing.T, fixture lifecycleFixture) {
 		require.Equal(t, shard.getCatalog().GetSize(), restored.GetSize())
 		require.Equal(t, shard.getCatalog().Sealed[0].Removed, restored.Sealed[0].Removed)
 
-		require.NoError(t, shard.purgeIfDue(time.Now().Add(2*tombstoneLifetime)))
+		require.NoError(t, shard.purgeAfterTombstoneLifetime())
 		var corruptBytes dto.Metric
 		require.NoError(t, shard.node.metrics.corruptBytes.Write(&corruptBytes))
 		require.Zero(t, corruptBytes.GetCounter().GetValue())
@@ -251,7 +251,7 @@ func testTombstonesExpireOnlyAfterAPurge(t *testing.T, fixture lifecycleFixture)
 	require.NoError(t, shard.purgeIfDue(time.Now().Add(2*purgeDelay)))
 	require.False(t, isStored())
 	require.Len(t, shard.getCatalog().Tombstones, 1)
-	require.NoError(t, shard.purgeIfDue(time.Now().Add(2*tombstoneLifetime)))
+	require.NoError(t, shard.purgeAfterTombstoneLifetime())
 	require.Empty(t, shard.getCatalog().Tombstones)
 	cluster.requireLookup(revisions, revisions[1:])
 }
@@ -283,7 +283,7 @@ func testBackupIsImportedBesideOtherWrites(t *testing.T, fixture lifecycleFixtur
 	kept = append(kept, revised...)
 	source.storeSegments(3, slices.Concat(deleted, kept)...)
 	require.NoError(t, source.getLeaderShard().Delete(t.Context(), listTraceIDs(deleted[:1])))
-	require.NoError(t, source.getLeaderShard().purgeIfDue(time.Now().Add(2*tombstoneLifetime)))
+	require.NoError(t, source.getLeaderShard().purgeAfterTombstoneLifetime())
 	require.NoError(t, source.getLeaderShard().Delete(t.Context(), listTraceIDs(deleted[1:])))
 
 	chunks := readBackupPages(t, source.replicas[1].shard)

@@ -54,7 +54,7 @@ type deletedPage struct {
 func (s *Shard) Purge(ctx context.Context) (silentNodes []string, err error) {
 	s.purger.mutex.Lock()
 	defer s.purger.mutex.Unlock()
-	startTime, term, tombstones := time.Now(), s.group.GetLeadingTerm(), s.getCatalog().Tombstones
+	startTime, term, tombstones := s.clock.getTime(), s.group.GetLeadingTerm(), s.getCatalog().Tombstones
 	if len(tombstones) > 0 {
 		if err = s.sealEarlierWrites(ctx, term); err == nil {
 			err = errors.Join(s.eraseTraces(ctx, tombstones), s.eraseUnindexedSegments(ctx, tombstones), s.eraseStripesOfLostSegments(ctx))
@@ -350,11 +350,19 @@ func (s *Shard) waitForErasure(ctx context.Context, term uint64) (silentNodes []
 }
 
 // purgeIfDue purges once a deletion is purgeDelay old, and drops the tombstones that have served their time.
-func (s *Shard) purgeIfDue(now time.Time) error {
+func (s *Shard) purgeIfDue(localTime time.Time) error {
 	if !s.IsLeading() {
 		return nil
 	}
-	expiredBefore, purgedBefore := now.Add(-tombstoneLifetime).UnixMicro(), s.purger.startedAtUnixMicro.Load()
+	return s.purgeIfDueAt(localTime.Add(time.Duration(s.clock.lag.Load())), s.fetchMajorityTime(localTime).earliest)
+}
+
+// purgeIfDueAt drops tombstones by majorityTime, because that is irreversible. A zero majorityTime drops none.
+func (s *Shard) purgeIfDueAt(now, majorityTime time.Time) error {
+	expiredBefore, purgedBefore := max(majorityTime.Add(-tombstoneLifetime).UnixMicro(), 0), s.purger.startedAtUnixMicro.Load()
+	if purgedBefore > now.UnixMicro() { // The clock was ahead.
+		purgedBefore = 0
+	}
 	isDue := func(tombstone catalog.Tombstone) bool {
 		// A deletion commits up to proposalTimeout after its time, so a purge may have missed it.
 		deletedAt := tombstone.DeletedAtUnixMicro
