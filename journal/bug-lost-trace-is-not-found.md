@@ -25,6 +25,8 @@ were committed or that none is missing, so each of those traces is `incomplete` 
 `TestForcedRecoveryKeepsTheTracesThatOnlyTheBucketHolds` fails without the fix. `TestSegmentsInTheBucketOutliveAForcedRecovery` covers merged and corrupt objects, a new leader, a new collection and a deletion.
 
 That costs one listing for each gap and term, and none in a shard that was never recovered. After such a recovery, purges and the removal of expired objects wait for the import. Its traces are exported again, and their retention starts again. Not timed.
+The first version merged each batch without the revision that it continued. After a restore, 324 of 454 traces on real coordinators then stayed `incomplete`. The import now adds that revision, and the same test covers it.
+In a rerun with 234 traces, late spans and a killed leader, every span returned and the restore made all `complete`.
 Committing the old segments in place was rejected without being built: it must precede the first write, and the pending triggers in the log would not match them.
 
 **What remains.** The trace is still 404 if every index of the lost range is gone, or without a bucket in a `rebuilt` shard whose survivor never had it. No fix exists for that: the surviving disks are byte for byte those of a cluster that

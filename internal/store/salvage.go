@@ -102,7 +102,11 @@ func (s *Shard) importSalvagedPages(term uint64, pages []segment.Page) error {
 		}
 		defer s.node.salvagePermit.Release(1)
 		var result ImportResult
-		if result, failure = s.Import(s.ctx, pages, ImportOptions{IsRepair: true}); failure == nil {
+		var linked []segment.Page
+		if linked, failure = s.addStoredPredecessors(pages); failure == nil {
+			result, failure = s.Import(s.ctx, linked, ImportOptions{IsRepair: true})
+		}
+		if failure == nil {
 			for _, id := range result.TooLargeIDs {
 				s.logger.Error("trace is too large for --memory-limit to be merged with its spans in the bucket", "trace_id", id)
 			}
@@ -116,6 +120,34 @@ func (s *Shard) importSalvagedPages(term uint64, pages []segment.Page) error {
 		s.logger.Error("traces in the bucket were not merged after a forced recovery", "trace_count", len(pages), "error", failure)
 	}
 	return errors.Join(err, s.ctx.Err())
+}
+
+// addStoredPredecessors returns a copy of pages in which each history starts with the stored revision that it continues. A merge would
+// otherwise take the two for branches, and record a loss that no restore ends. The added revision has no span data and is marked, so it replaces no other copy.
+func (s *Shard) addStoredPredecessors(pages []segment.Page) ([]segment.Page, error) {
+	ids, histories := groupRevisions(pages)
+	traces, _, err := s.readCurrentTraces(s.ctx, ids, nil)
+	if err != nil {
+		return nil, err
+	}
+	linked := make([]segment.Page, len(ids))
+	for rank, id := range ids {
+		revisions := histories[id]
+		stored, err := traces[rank].listStoredRevisions()
+		index := slices.IndexFunc(stored, func(revision model.Revision) bool {
+			first := &revisions[0].Header
+			return revision.Header.AcceptedAtUnixMicro == first.AcceptedAtUnixMicro && revision.Header.Revision+1 == first.Revision
+		})
+		if index >= 0 && err == nil {
+			err = history.MarkStorageLoss(&stored[index], history.PossibleLoss, salvagedDetail)
+			revisions = slices.Concat(stored[index:index+1], revisions)
+		}
+		if err != nil {
+			return nil, err
+		}
+		linked[rank] = segment.Page{Revision: revisions[len(revisions)-1], Earlier: revisions[:len(revisions)-1]}
+	}
+	return linked, nil
 }
 
 // prepareSalvagedPages returns one page for each trace, which is finished and has a storage loss. It omits the revisions of deleted traces,

@@ -89,6 +89,7 @@ func TestSegmentsInTheBucketOutliveAForcedRecovery(t *testing.T) {
 	}
 	runWithCluster("RecreatedWithATraceInSeveralBatches", func(t *testing.T, cluster *historyCluster, _ bucketCluster) {
 		var expected []string
+		var directory string
 		cluster.recoverWithoutCommitsOf(func() {
 			for index := range 4 {
 				expected = append(expected, fmt.Sprint(index))
@@ -97,9 +98,12 @@ func TestSegmentsInTheBucketOutliveAForcedRecovery(t *testing.T) {
 				padding.Data[0].Blocks = bytes.Repeat([]byte{1}, 2<<20)
 				cluster.storeSegments(1, padding)
 			}
+			directory = cluster.createBackup()
 		})
 		cluster.waitForSalvage()
 		require.Equal(t, fmt.Sprint("incomplete ", expected, " [store]"), cluster.describeHistory(model.TraceID{1}))
+		cluster.restoreBackup(directory)
+		require.Equal(t, fmt.Sprint("complete ", expected, " []"), cluster.describeHistory(model.TraceID{1}))
 	})
 	runWithCluster("CorruptSegmentCostsOnlyItsSpans", func(t *testing.T, cluster *historyCluster, bucket bucketCluster) {
 		cluster.recoverWithoutCommitsOf(func() {
