@@ -16,7 +16,7 @@ that left it pending, can have finished. The sort key does not depend on the sta
 **Test.** `TestSearchHasTheStatusOfAContinuouslyTriggeredTrace`, `TestSearchSelectsPendingTracesByTheStatusOfARead`, `TestPendingHistoryFollowsEveryFinishedRevision`.
 
 **Cost.** 8 bytes for each pending trace. With 100,000 pending traces in a shard, such a search took 19 to 44 ms in place of 1 to 8 ms, and 43 to 53 ms if
-10,000 of them had finished before (three runs each, local disk, a loaded machine). That omits the copy of the pending IDs, which holds the shard's read lock.
+10,000 of them had finished before (three runs each, local disk, a loaded machine). That omits the copy of the pending IDs, in batches of about 4,096.
 After a snapshot is restored, the search reads every trace that was pending in it, until those finish.
 
 **Unchanged.** Search terms, including the names of triggers, and `confirmed_loss` are those of the latest revision.

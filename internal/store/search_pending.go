@@ -8,13 +8,11 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/index"
 )
 
-// pendingTracesPerTask is the count of pending traces that one task looks up in the index.
-const pendingTracesPerTask = 4096
-
 // PendingTraces gives a search the status of a read. That differs from the status in the index only for a trace that has both
 // pending triggers and a finished revision, and is then not complete.
 type PendingTraces interface {
-	ListPendingHistories() []model.PendingHistory
+	// IteratePendingHistories yields batches that suit one task each.
+	IteratePendingHistories(yield func([]model.PendingHistory) bool)
 	// GetStatus takes the revisions of one trace, of which there is at least one.
 	GetStatus(revisions []model.Revision) model.Status
 }
@@ -25,7 +23,7 @@ func (s *searcher) searchPending(ctx context.Context) error {
 	if s.pending == nil || s.query.Status == 0 || s.query.Status == model.StatusComplete {
 		return nil
 	}
-	for histories := range slices.Chunk(s.pending.ListPendingHistories(), pendingTracesPerTask) {
+	for histories := range s.pending.IteratePendingHistories {
 		var ids []model.TraceID
 		var pages [][]index.Location
 		err := s.limits.RunTask(ctx, func() (err error) {

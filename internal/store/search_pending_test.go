@@ -17,7 +17,9 @@ type fixedPendingTraces struct {
 	readCount int
 }
 
-func (p *fixedPendingTraces) ListPendingHistories() []model.PendingHistory { return p.histories }
+func (p *fixedPendingTraces) IteratePendingHistories(yield func([]model.PendingHistory) bool) {
+	slices.Chunk(p.histories, 70)(yield)
+}
 
 func (p *fixedPendingTraces) GetStatus(revisions []model.Revision) model.Status {
 	p.readCount++

@@ -136,15 +136,28 @@ func (s *State) ListPending() []PendingTrace {
 	return traces
 }
 
-// ListPendingHistories returns an element for each pending trace, in any order.
-func (s *State) ListPendingHistories() []model.PendingHistory {
+// historyBatchSize is the usual length of a batch of IteratePendingHistories.
+const historyBatchSize = 4096
+
+// IteratePendingHistories yields, once, each trace that is pending throughout the iteration. A batch is valid until the next one.
+// No lock is held during yield, so neither the memory nor the delay of Apply grows with the count of pending traces.
+func (s *State) IteratePendingHistories(yield func([]model.PendingHistory) bool) {
 	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	histories := make([]model.PendingHistory, 0, s.pending.entries.count)
-	for entry := range s.pending.entries.iterateEntries() {
-		histories = append(histories, model.PendingHistory{TraceID: entry.id, FinishedBefore: entry.finishedBefore})
+	// The set that Restore replaces stays valid, and the hashes of its successor differ.
+	entries, batchCount := &s.pending.entries, uint64(s.pending.entries.count/historyBatchSize+1)
+	s.mutex.RUnlock()
+	var batch []model.PendingHistory
+	for rank := range batchCount {
+		s.mutex.RLock()
+		batch = batch[:0]
+		for entry := range entries.iterateRange(uint32(rank<<32/batchCount), uint32((rank+1)<<32/batchCount-1)) {
+			batch = append(batch, model.PendingHistory{TraceID: entry.id, FinishedBefore: entry.finishedBefore})
+		}
+		s.mutex.RUnlock()
+		if !yield(batch) {
+			return
+		}
 	}
-	return histories
 }
 
 // Snapshot encodes the catalog, the pending traces, the feed and the coverage.

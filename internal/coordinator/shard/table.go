@@ -106,6 +106,20 @@ func (t *pendingTable) iterateEntries() iter.Seq[*pendingEntry] {
 	}
 }
 
+// iterateRange yields the entries whose hashes are from minHash to maxHash. Unlike its index, the hash of an entry is constant.
+func (t *pendingTable) iterateRange(minHash, maxHash uint32) iter.Seq[*pendingEntry] {
+	return func(yield func(*pendingEntry) bool) {
+		index := t.getFirstIndex(minHash)
+		firstIndexCount := t.getFirstIndex(maxHash) - index + 1
+		for count := 0; count < len(t.slots) && (count < firstIndexCount || t.slots[index].hash != 0); count++ {
+			if entry := &t.slots[index]; entry.hash != 0 && entry.hash >= minHash && entry.hash <= maxHash && !yield(entry) {
+				return
+			}
+			index = t.getNextIndex(index)
+		}
+	}
+}
+
 // forEachPrefetched calls visit with each item and the hash of its ID.
 func forEachPrefetched[Item any](t *pendingTable, items []Item, getID func(*Item) model.TraceID, visit func(item *Item, hash uint32)) {
 	var hashes [prefetchCount]uint32
