@@ -21,4 +21,7 @@ A model that tested the fix and wrote none of the code found the first case. The
 No answer is right in every respect for a trace whose triggers follow each other within the export wait for over 33 s. At 40 s its last trigger
 cannot be verified yet: `collecting` breaks the deadline, and `complete` may lack a span that ended before that trigger. It reads `incomplete` with `confirmed: false`, the lesser fault.
 
+**A failed attempt.** A read that kept the last `complete` status from 40 s on passed the reproduction on the real programs. In a second run a host was then cut off and got a consumer's span, and a further trigger was accepted.
+The trace read `complete` without that span, where the current rule reads `incomplete`. The change was discarded.
+
 **Open.** Each of the three statuses breaks a promise for continuous triggers, so no fix exists. test/knownissues has an expected failure.

@@ -23,7 +23,10 @@ Take a stock span that arrives 3 s after another host's fault, with a timestamp 
 has held it for 5 s, and its callee was lost in the fault. An OTLP request has no time of sending, so Retrace receives the same input in both, and `complete` is wrong in the second.
 A span that may have been retried has the same two runs, with minutes for seconds.
 
+A build that trusted the timestamp, with no export wait in `estimateStartTime`, ran both on the real programs, once each. The first run became `complete`. In the second, the clock was 3.4 s ahead and a consumer's buffer
+was lost: the trace was `complete` without that span, where the current rule lists `buffer_lost`. `TestStockSpanCountsAtLeastTheExportWait` failed too. The change was discarded.
+
 That argument does not cover the Go library, whose queued records have an unknown age after the loss of a buffer. It shares the agent's monotonic clock, and could date each visit with it.
 That needs a new version of the queue's records, and was not built.
 
-**Open.** No fix of the dating was built. test/knownissues has an expected failure.
+**Open.** The attempt for stock spans failed, and none was made for the Go library. test/knownissues has an expected failure.

@@ -6,7 +6,8 @@ A model that tested the real programs and wrote none of the code found it.
 - **Cause:** The late span may be the exporter's retry of the overwritten one, and the ring keeps only a count of overwritten spans.
 - **Fix:** None. Keeping `confirmed` would claim a loss in a trace that a retry has made whole. A proof needs the IDs of overwritten spans, which is a new buffer format.
 
-Two runs, one with a retry and one with a new span, differ only in the span that was overwritten. So these alternatives were considered, and none was built:
+Two runs, one with a retry and one with a new span, differ only in the span that was overwritten. Keeping `confirmed` for a stock SDK's host was built, and ran once in each on the real programs.
+It passed the second. In the first, the retry made the trace whole, and it still had `evicted` with `confirmed: true`. The change was discarded. These alternatives were not built:
 
 | Evidence | Obstacle |
 |---|---|

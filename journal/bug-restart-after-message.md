@@ -7,4 +7,7 @@ A model that tested the fix of [W32](bug-killed-callee-before-first-span.md) on 
 - **Fix:** None exists. Take a second run in which a stock consumer on that host makes its first export during the restart, and gives up. Every Retrace process
   receives the same input in both runs, so `complete` here is a partial `complete` trace there. The wait stays, because W32 was such a trace. A takeover keeps the ports open.
 
+**A failed attempt.** With `getFirstExportWait` returning zero, the reproduction on the real programs was `complete`. `TestMessageAwaitsTheFirstExportToAnyHost`, `TestMessageAwaitsTheFirstExportToANewBuffer` and
+`TestHostThatFallsSilentInTheExportWaitOfAMessageIsListed` then failed. The change was discarded.
+
 **Open.** test/knownissues has an expected failure.
