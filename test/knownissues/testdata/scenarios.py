@@ -6,7 +6,6 @@ import http.server
 import os
 import re
 import shutil
-import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -89,11 +88,6 @@ def check_memory_bound(cluster):
     return BUG if peak_mb > MEMORY_BOUND_MB else CORRECT, f"peak of {peak_mb} MB with --memory-limit=128MB"
 
 
-def run_admin_command(cluster, *arguments):
-    result = cluster.run_command("admin", *arguments)
-    assert result.returncode == 0, result.stderr
-
-
 def store_large_trace(cluster, trace_id, size_mb):
     cluster.export_spans(0, [root := create_span(trace_id, "root")])
     for _ in range(size_mb):
@@ -122,16 +116,13 @@ def start_destination():
         yield f"http://127.0.0.1:{server.server_port}", bodies
 
 
-def check_backup_of_large_page():
-    """A trace of 60 MB is copied into one page under --memory-limit=4GB, and backed up under 128 MB.
+def check_purge_of_large_page():
+    """A trace of 60 MB is copied into one erasure-coded page under --memory-limit=4GB, and purged under 128 MB.
 
-    The copy follows a second trigger after the expiry margin. The control always has 128 MB.
+    The copy follows a second trigger after the expiry margin. The control has three coordinators, so whole copies.
     """
-    trace_id, flags = create_trace_id(), ("--memory-limit", "128MB" if IS_CONTROL else "4GB", "--retention=4m")
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        start_cluster(1, buffer_size="512MB", coordinator_flags=flags, shard_count=1) as cluster,
-    ):
+    trace_id, flags = create_trace_id(), ("--memory-limit=4GB", "--retention=4m")
+    with start_cluster(1, 3 if IS_CONTROL else 4, "512MB", flags, shard_count=1) as cluster:
         store_large_trace(cluster, trace_id, 60)
         time.sleep(40)
         cluster.wait_for_acceptance(cluster.agents[0], trace_id, "again")
@@ -140,7 +131,8 @@ def check_backup_of_large_page():
             for node in cluster.coordinators:
                 node["command"] += ["--memory-limit=128MB"]
         cluster.wait_until_ready()
-        run_admin_command(cluster, "backup", directory + "/backup")
+        result = cluster.run_command("delete", trace_id, "--purge")
+        assert result.returncode == 0, result.stderr
         return check_memory_bound(cluster)
 
 
