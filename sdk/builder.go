@@ -63,6 +63,7 @@ type spanBuilder struct {
 
 	tracer          *tracer
 	localParent     *span
+	sentRequests    *sentRequests // Set for a client span of otelhttp.
 	parentID        trace.SpanID
 	hasRemoteParent bool
 	isCovered       bool // The span or a descendant was injected, or a descendant is not an internal span.

@@ -192,7 +192,7 @@ func (s *span) markInjected(readsAddress bool) Route {
 
 // resolveOverwrittenCall handles a second layer of instrumentation, which overwrites the breadcrumb that the parent of
 // local has injected into carrier. If that is the breadcrumb of tracked, it returns its ID once, because Finish describes the
-// request. Otherwise it returns zero, and records an empty visit for the earlier call, which was probably never sent. The new
+// request. Otherwise it returns zero, and records an empty visit for the earlier call unless that is known to be sent. The new
 // call has its own ID, so a callee of the earlier one does not stand for it.
 func (p *propagator) resolveOverwrittenCall(local *span, tracked *Call, carrier propagation.TextMapCarrier) CallID {
 	injected, parent := extractSpanContext(carrier), local.getLocalParent()
@@ -207,6 +207,7 @@ func (p *propagator) resolveOverwrittenCall(local *span, tracked *Call, carrier 
 		if !tracked.mayBeSent() && !tracked.isOverwritten.Swap(true) {
 			return inbound.CallID
 		}
+	case parent.hasSentRequest(inbound.CallID):
 	default:
 		visit := p.provider.startVisit(local.visit.traceID, inbound)
 		visit.End()

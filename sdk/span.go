@@ -162,7 +162,8 @@ func (s *span) writeSpan(endTime time.Time) {
 		return
 	}
 	expectsCallee := builder.expectsCallee()
-	s.builder, builder.localParent, s.expectsConsumer = nil, nil, expectsCallee && builder.kind == trace.SpanKindProducer
+	builder.localParent, builder.sentRequests = nil, nil
+	s.builder, s.expectsConsumer = nil, expectsCallee && builder.kind == trace.SpanKindProducer
 	s.mutex.Unlock()
 	endUnixNano := builder.clock.getEndUnixNano()
 	if !endTime.IsZero() {

@@ -166,6 +166,9 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	for _, link := range config.Links() {
 		s.AddLink(link)
 	}
+	if t.isOtelHTTP && kind == trace.SpanKindClient {
+		ctx = s.observeRequests(ctx)
+	}
 	return trace.ContextWithSpan(ctx, s), s
 }
 

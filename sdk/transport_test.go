@@ -141,7 +141,8 @@ func TestHTTPTransportRetryIsIndirect(t *testing.T) {
 	})
 	require.NoError(t, caller.callHTTP(t.Context(), server))
 	require.NoError(t, caller.callHTTP(t.Context(), server))
-	caller.checkCalls(t, newDirectCall(callee), model.Call{Callee: callee.GetHost()})
+	calls := caller.checkCalls(t, newDirectCall(callee), model.Call{Callee: callee.GetHost()}, model.Call{}, model.Call{})
+	require.True(t, calls[2].IsRequestMarker() && calls[3].IsRequestMarker())
 }
 
 func TestFailedDialExpectsNoCallee(t *testing.T) {

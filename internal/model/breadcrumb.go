@@ -1,5 +1,7 @@
 package model
 
+import "encoding/binary"
+
 // CallID identifies one call within a trace. It is random and not zero.
 type CallID uint64
 
@@ -60,6 +62,21 @@ type Call struct {
 	// library.
 	SpanID [8]byte
 	Flags  CallFlags
+}
+
+// MaxRequestMarkerCount bounds the request markers of one span.
+const MaxRequestMarkerCount = 64
+
+// GetRequestMarkerID returns the ID of the request marker of spanID with this index, which is below MaxRequestMarkerCount.
+func GetRequestMarkerID(spanID [8]byte, index int) CallID {
+	const mask = 0x9e3779b97f4a7c15 // The span ID itself is the call ID of a producer span that was never injected.
+	return CallID(binary.BigEndian.Uint64(spanID[:])^mask) + CallID(index)
+}
+
+// IsRequestMarker reports whether the call stands for one of several requests that were sent with the same breadcrumb. No visit
+// has its ID. The span must have as many entry spans as children as it has markers.
+func (c Call) IsRequestMarker() bool {
+	return c.ID-GetRequestMarkerID(c.SpanID, 0) < MaxRequestMarkerCount
 }
 
 // EventKind selects the fields of an Event that are set.

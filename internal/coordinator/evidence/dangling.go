@@ -25,6 +25,8 @@ type gapSearch struct {
 	matchedLinks []int // Indexes of links.
 	// credits counts the children in balances by parent and part.
 	credits map[creditKey]int
+	// requestBalances has the ID of each span with request markers: its distinct entry children, less those markers.
+	requestBalances map[uint64]int
 }
 
 type creditKey struct {
@@ -60,7 +62,8 @@ func (s *Scanner) searchWithout(t *Trace, maySkip func(*Part) bool) (isFinal boo
 }
 
 func (s *gapSearch) findGaps(t *Trace, hasSkipped bool) {
-	if s.trace, s.hasSkipped, s.gaps = t, hasSkipped, s.gaps[:0]; !t.structure.isPartial {
+	s.trace, s.hasSkipped, s.gaps = t, hasSkipped, s.gaps[:0]
+	if s.countRequestMarkers(); !t.structure.isPartial {
 		s.indexLinks()
 		s.exemptUnsentCalls()
 		s.findAbsentParents()
@@ -80,6 +83,20 @@ func (s *gapSearch) findGaps(t *Trace, hasSkipped bool) {
 	for index := range t.Parts {
 		if t.Parts[index].Flags&manifest.HostRunning != 0 {
 			s.gaps = append(s.gaps, Gap{Kind: GapVisitEnd, PartIndex: index})
+		}
+	}
+}
+
+// countRequestMarkers resets s.requestBalances, to which recordChild adds the callees.
+func (s *gapSearch) countRequestMarkers() {
+	graph := &s.trace.graph
+	s.requestBalances = nil
+	for index := 0; graph.unmatchedCount > 0 && index < len(graph.edges); index++ {
+		if edge := &graph.edges[index]; edge.IsRequestMarker() {
+			if s.requestBalances == nil {
+				s.requestBalances = map[uint64]int{}
+			}
+			s.requestBalances[binary.BigEndian.Uint64(edge.SpanID[:])]--
 		}
 	}
 }
@@ -151,6 +168,9 @@ func (s *gapSearch) findAbsentParents() {
 func (s *gapSearch) recordChild(child *spanLink, parentIndex int) {
 	part, parent := &s.trace.Parts[child.partIndex], &s.links[parentIndex]
 	isEntry := child.flags&linkEntry != 0 || child.partIndex != parent.partIndex
+	if _, hasMarkers := s.requestBalances[parent.id]; hasMarkers && isEntry && child == &s.links[s.findLink(child.id)] {
+		s.requestBalances[parent.id]++
+	}
 	if isEntry && part.Flags&unlinkedFlags != 0 && child.flags&linkHasCallID == 0 {
 		part.isIndirectCallee = true
 		// Any span may be the parent of unrecorded calls, whose counted callees must not stand for a recorded call.
@@ -209,7 +229,7 @@ func (s *gapSearch) findAbsentCallees() {
 	for index := range graph.edges {
 		edge := &graph.edges[index]
 		linkIndex := s.findLink(binary.BigEndian.Uint64(edge.SpanID[:]))
-		if linkIndex < 0 {
+		if linkIndex < 0 || edge.IsRequestMarker() {
 			continue
 		}
 		link := &s.links[linkIndex]
@@ -284,6 +304,9 @@ func (s *gapSearch) checkUnmatchedCall(edge *edge) {
 			if gap.text = t.structure.getText(link); t.graph.resolvedSpans[link.id] {
 				balance++
 			}
+		}
+		if edge.IsRequestMarker() {
+			balance = int32(s.requestBalances[link.id])
 		}
 		isResolved = balance >= 0 || link.flags&linkExempt != 0
 	}
