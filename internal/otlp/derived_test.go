@@ -75,6 +75,7 @@ func TestIsUnsentCall(t *testing.T) {
 		{node, "connect ECONNREFUSED /run/cache.sock", []any{"server.address", "ledger", "server.port", 80}, false},
 		{node, "cache: connection refused", []any{"server.address", "ledger", "server.port", 80}, false},
 		{node, "connect ECONNREFUSED 127.0.0.1:6379", nil, false},
+		{node, "connect ECONNREFUSED 10.0.0.1:80", []any{"server.address", "10.0.0.1", "network.peer.address", "10.0.0.1"}, false},
 		{node, "getaddrinfo ENOTFOUND ledger", []any{"server.address", "ledger"}, true},
 		{node, "getaddrinfo ENOTFOUND cache", []any{"server.address", "ledger"}, false},
 		{undici, "", []any{"error.type", "ENOTFOUND"}, true},

@@ -40,15 +40,20 @@ func IsUnsentCall(source *Source, span []byte) bool {
 		return failure.hasUnsentError && bytes.HasPrefix(failure.message, []byte("ConnectError:"))
 	case nodeHTTPScope:
 		failure := readCallFailure(span)
-		return failure.hasUnsentError && !failure.namesOtherDestination()
+		return failure.hasUnsentError && !failure.hasPeer && !failure.namesOtherDestination()
 	}
 	return false
 }
 
 // MayBeUnsentCall reports whether an encoded client span was never sent if one of its children is a failed connection.
-// Node.js's http gives the same span for a refused request, and for a sent one that is destroyed with such an error.
+// Node.js's http gives the same span for a refused request, and for a sent one that is destroyed with such an error, unless
+// the plug-in has added the peer of the latter.
 func MayBeUnsentCall(source *Source, span []byte) bool {
-	return string(GetScopeName(source)) == nodeHTTPScope && readCallFailure(span).hasUnsentError
+	if string(GetScopeName(source)) != nodeHTTPScope {
+		return false
+	}
+	failure := readCallFailure(span)
+	return failure.hasUnsentError && !failure.hasPeer
 }
 
 // IsConnectionSpan reports whether a span is that of a Node.js socket until it connects or fails.

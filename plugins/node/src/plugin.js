@@ -5,6 +5,7 @@
 const { AgentClient } = require('./agent');
 const { wrapExporter } = require('./duplicates');
 const { Exporter } = require('./exporter');
+const { observeRequestErrors } = require('./failures');
 const { BreadcrumbPropagator } = require('./propagator');
 const { createRecordingSampler } = require('./sampler');
 const { VisitProcessor } = require('./visits');
@@ -76,6 +77,7 @@ function attachPlugin(sdk, config) {
     globals.propagation[ATTACHED_KEY] = true;
   };
   wrapPropagator();
+  observeRequestErrors();
   // The API has no hook for a service that replaces the global propagator.
   provider._activeSpanProcessor._spanProcessors = [...stockProcessors, processor, { ...IDLE_PROCESSOR, onStart: wrapPropagator }];
   Reflect.set(globalThis, Symbol.for('retrace.exporter'), exporter);

@@ -2,6 +2,7 @@
 'use strict';
 
 const { isSpanContextValid, trace } = require('@opentelemetry/api');
+const { addPeerAddress } = require('./failures');
 const { generateId } = require('./ids');
 
 /** @import { Context, Link, SpanContext } from '@opentelemetry/api' */
@@ -146,6 +147,7 @@ class VisitProcessor {
     const links = span.droppedLinksCount ? new Map([...state.initialLinks, ...span.links].map((link) => [link.context, link])).values() : span.links;
     for (const link of links) this.#recordLink(link.context, kind);
     state.initialLinks = NO_LINKS;
+    if (kind === CLIENT) addPeerAddress(span);
     this.#exporter.addSpan(span);
     state.isOpen = false;
     if (kind !== INTERNAL) state.ancestor = undefined; // A chain of jobs would keep every earlier state alive.
