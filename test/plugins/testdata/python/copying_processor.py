@@ -1,11 +1,9 @@
-"""Ends one span in a provider whose processor exports a copy with a new SpanContext, and one in a second provider."""
+"""Runs second_provider.py with a processor that exports a copy of each span with a new SpanContext."""
 
 from opentelemetry import trace
-from opentelemetry.exporter.otlp.proto.http.trace_exporter import OTLPSpanExporter
-from opentelemetry.sdk.trace import ReadableSpan, TracerProvider
+from opentelemetry.sdk.trace import ReadableSpan
 from opentelemetry.sdk.trace.export import BatchSpanProcessor
-
-import retrace_otel
+from second_provider import record_spans
 
 
 class CopyingProcessor(BatchSpanProcessor):
@@ -14,11 +12,4 @@ class CopyingProcessor(BatchSpanProcessor):
         super().on_end(ReadableSpan(span.name, context, start_time=span.start_time, end_time=span.end_time))
 
 
-processor = CopyingProcessor(OTLPSpanExporter())
-provider, second_provider = TracerProvider(), TracerProvider()
-provider.add_span_processor(processor)
-second_provider.add_span_processor(processor)
-trace.set_tracer_provider(provider)
-retrace_otel.install()
-with trace.get_tracer("job").start_as_current_span("counted"):
-    second_provider.get_tracer("database").start_span("uncounted").end()
+record_spans(CopyingProcessor)

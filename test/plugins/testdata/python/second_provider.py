@@ -7,11 +7,17 @@ from opentelemetry.sdk.trace.export import BatchSpanProcessor
 
 import retrace_otel
 
-processor = BatchSpanProcessor(OTLPSpanExporter())
-provider, second_provider = TracerProvider(), TracerProvider()
-provider.add_span_processor(processor)
-second_provider.add_span_processor(processor)
-trace.set_tracer_provider(provider)
-retrace_otel.install()
-with trace.get_tracer("job").start_as_current_span("counted"):
-    second_provider.get_tracer("database").start_span("uncounted").end()
+
+def record_spans(processor_class):
+    processor = processor_class(OTLPSpanExporter())
+    provider, second_provider = TracerProvider(), TracerProvider()
+    provider.add_span_processor(processor)
+    second_provider.add_span_processor(processor)
+    trace.set_tracer_provider(provider)
+    retrace_otel.install()
+    with trace.get_tracer("job").start_as_current_span("counted"):
+        second_provider.get_tracer("database").start_span("uncounted").end()
+
+
+if __name__ == "__main__":
+    record_spans(BatchSpanProcessor)
