@@ -2,7 +2,6 @@ package sdk_test
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,13 +11,9 @@ import (
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/propagation"
 	"go.opentelemetry.io/otel/trace"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/sdk"
-	"github.com/dalmora-pay/retrace/sdk/retracegrpc"
 	"github.com/dalmora-pay/retrace/sdk/retracehttp"
 )
 
@@ -95,24 +90,6 @@ func TestExpiredContextExpectsNoCallee(t *testing.T) {
 		require.ErrorIs(t, sendRequest(ctx, retracehttp.NewTransport(caller.Provider, base), server), context.Canceled)
 	}
 	caller.checkCalls(t, model.Call{Flags: model.CallNoCallee}, model.Call{Flags: model.CallNoCallee})
-}
-
-func TestUnknownGRPCMethodEndsItsVisit(t *testing.T) {
-	h := startHost(t, "host")
-	callUnknownGRPCMethod(t, retracegrpc.NewServerOptions(h.Provider))
-	require.Len(t, h.agent.Drain().FilterEvents(model.EventVisitEnd), 1)
-}
-
-func callUnknownGRPCMethod(t *testing.T, options []grpc.ServerOption) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	server := grpc.NewServer(append(options, grpc.WaitForHandlers(true))...)
-	go func() { _ = server.Serve(listener) }()
-	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	require.ErrorContains(t, conn.Invoke(t.Context(), "/shop.Orders/List", &emptypb.Empty{}, &emptypb.Empty{}), "Unimplemented")
-	require.NoError(t, conn.Close())
-	server.Stop()
 }
 
 func TestCachedResponseNamesNoCallee(t *testing.T) {

@@ -107,6 +107,8 @@ type tracer struct {
 	scope    shmqueue.Scope
 	// isOtelHTTP says that each of its client spans is one request.
 	isOtelHTTP bool
+	// grpcMethods is set for the scope of otelgrpc.
+	grpcMethods *grpcMethods
 }
 
 // Tracer implements trace.TracerProvider.
@@ -130,7 +132,11 @@ func (p *Provider) Tracer(name string, options ...trace.TracerOption) trace.Trac
 
 func (p *Provider) createTracer(scope instrumentation.Scope) *tracer {
 	scope.Attributes = attribute.NewSet(limitValues(scope.Attributes.ToSlice(), p.config.limits.AttributeValueDepthLimit, unlimited)...)
-	return &tracer{provider: p, scope: p.client.RegisterScope(encodeScope(scope)), isOtelHTTP: scope.Name == otelHTTPScopeName}
+	created := &tracer{provider: p, scope: p.client.RegisterScope(encodeScope(scope)), isOtelHTTP: scope.Name == otelHTTPScopeName}
+	if scope.Name == otelGRPCScopeName {
+		created.grpcMethods = new(grpcMethods)
+	}
+	return created
 }
 
 // Start makes two allocations: the context, and the span with, for the first span of a visit, the visit.
@@ -168,6 +174,8 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	}
 	if t.isOtelHTTP && kind == trace.SpanKindClient {
 		ctx = s.observeRequests(ctx)
+	} else if t.grpcMethods != nil && kind == trace.SpanKindServer {
+		t.grpcMethods.endSpanOfUnknownMethod(ctx, s, name)
 	}
 	return trace.ContextWithSpan(ctx, s), s
 }
