@@ -2,6 +2,9 @@ package settings
 
 import "github.com/dalmora-pay/retrace/internal/otlp"
 
-// GetCallPort returns the port that an encoded client or producer span states, or zero. It omits the default port of a URL,
-// because a lower layer, such as service discovery, may select another one.
-func GetCallPort(source *otlp.Source, span []byte) uint16 { return uint16(readCall(source, span).port) }
+// GetCallPorts returns the port that an encoded client or producer span states, or else the port of its URL, which may be the
+// default of the scheme. At least one result is zero.
+func GetCallPorts(source *otlp.Source, span []byte) (statedPort, urlPort uint16) {
+	c := readCall(source, span)
+	return uint16(c.port), uint16(c.urlPort)
+}

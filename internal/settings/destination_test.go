@@ -45,6 +45,7 @@ func TestCallPortOmitsTheDefaultPortOfTheURL(t *testing.T) {
 		"url.full=http://ledger:8080/pay": 8080, "server.address=ledger server.port=80 url.full=http://ledger/pay": 80,
 	} {
 		source, span := encodeCall(t, attributes)
-		require.Equal(t, expected, GetCallPort(&source, span), attributes)
+		actual, _ := GetCallPorts(&source, span)
+		require.Equal(t, expected, actual, attributes)
 	}
 }

@@ -202,7 +202,12 @@ func (s *gapSearch) isOtherCall(child, parent *spanLink) bool {
 	}
 	structure := &s.trace.structure
 	getHost := func(call *spanLink) string { return settings.ParseDestination(string(structure.getText(call))).Address }
-	parentHost, childHost, parentPort, childPort := getHost(parent), getHost(child), structure.getPort(parent), structure.getPort(child)
+	parentHost, childHost := getHost(parent), getHost(child)
+	parentPort, parentURLPort := structure.getPorts(parent)
+	childPort, childURLPort := structure.getPorts(child)
+	if childPort == 0 { // A lower layer, such as service discovery, may state another port than the default of its parent's URL.
+		parentPort, childPort = max(parentPort, parentURLPort), childURLPort
+	}
 	return child.flags&linkExempt != 0 || parentHost != "" && (childHost == "" || !maySelectSameHost(parentHost, childHost)) ||
 		parentPort != 0 && childPort != 0 && childPort != parentPort
 }

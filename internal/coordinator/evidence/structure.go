@@ -80,12 +80,12 @@ const (
 	linkLocalParent              // The parent is in the same process.
 	linkEdgeEntry                // An entry span of an edge service, with no breadcrumb of this cluster.
 	linkHasCallID                // The span's tracestate names the call that it received.
-	linkHasPort                  // The port of the call follows its text, in two bytes.
+	linkHasPort                  // The results of settings.GetCallPorts follow the text, in two bytes each.
 	linkMayBeUnsent              // A call whose linkExempt is derived by exemptUnsentCalls.
 	linkPresumedUnsent           // Its error agrees with its destination.
 	linkFailedConnection
 	linkOpenedConnection
-	linkHasFailure // The hashes of an error and of a destination follow the text and the port, in four bytes each.
+	linkHasFailure // The hashes of an error and of a destination follow the text and the ports, in four bytes each.
 
 	// Each search for gaps derives these flags again.
 	linkHasCallee
@@ -95,19 +95,20 @@ const (
 
 func (s *Structure) getText(link *spanLink) []byte { return s.text[link.textOffset:][:link.textLength] }
 
-// getPort returns the port of a call, or zero.
-func (s *Structure) getPort(link *spanLink) uint16 {
+// getPorts returns the results of settings.GetCallPorts for a call, or zeros.
+func (s *Structure) getPorts(link *spanLink) (statedPort, urlPort uint16) {
 	if link.flags&linkHasPort == 0 {
-		return 0
+		return 0, 0
 	}
-	return binary.BigEndian.Uint16(s.text[link.textOffset:][link.textLength:])
+	ports := s.text[link.textOffset:][link.textLength:]
+	return binary.BigEndian.Uint16(ports), binary.BigEndian.Uint16(ports[2:])
 }
 
 // getFailure returns the results of otlp.HashConnectionFailure for a link with linkHasFailure.
 func (s *Structure) getFailure(link *spanLink) (errorHash, destinationHash uint32) {
 	hashes := s.text[link.textOffset:][link.textLength:]
 	if link.flags&linkHasPort != 0 {
-		hashes = hashes[2:]
+		hashes = hashes[4:]
 	}
 	return binary.BigEndian.Uint32(hashes), binary.BigEndian.Uint32(hashes[4:])
 }
@@ -207,7 +208,8 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 	link.textLength = uint16(min(len(structure.text)-int(link.textOffset), math.MaxUint16))
 	structure.text, structure.links = structure.text[:link.textOffset+uint32(link.textLength)], append(structure.links, link)
 	if link.flags&linkHasPort != 0 {
-		structure.text = binary.BigEndian.AppendUint16(structure.text, settings.GetCallPort(source, span))
+		statedPort, urlPort := settings.GetCallPorts(source, span)
+		structure.text = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(structure.text, statedPort), urlPort)
 	}
 	if !isFailed {
 		return
