@@ -183,6 +183,15 @@ class VisitProcessor {
     return { callId, kind };
   }
 
+  /**
+   * Writes an empty visit for a breadcrumb that arrived outside tracestate.
+   * @param {SpanContext} parent
+   * @param {string} breadcrumb
+   */
+  recordExtraction({ traceId, spanId }, breadcrumb) {
+    this.#writeEmptyVisit(traceId, spanId, SERVER, ` ${breadcrumb}`);
+  }
+
   async forceFlush() {
     await this.#exporter.flush();
   }
@@ -288,6 +297,7 @@ class VisitProcessor {
 
 exports.BREADCRUMB = BREADCRUMB;
 exports.CLIENT = CLIENT;
+exports.PRODUCER = PRODUCER;
 exports.TRACE_STATE_KEY = TRACE_STATE_KEY;
 exports.VisitProcessor = VisitProcessor;
 exports.formatBreadcrumbWithoutHost = formatBreadcrumbWithoutHost;

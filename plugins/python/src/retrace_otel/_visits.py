@@ -26,6 +26,7 @@ BREADCRUMB_KEY = "_retrace_breadcrumb"  # Likewise, in an extracted SpanContext.
 # It injects in BlockingChannel.basic_publish, and again below that in Channel.basic_publish, which alone sends.
 _PIKA_SCOPE_PREFIX = "opentelemetry.instrumentation.pika."
 _MAX_ADDED_LINK_COUNT = 10_000
+_MARKER_MASK, _MAX_MARKER_COUNT = 0x9E3779B97F4A7C15, 64  # Of the request markers in docs/formats/queue.md.
 
 sampled_links = threading.local()  # Passes `links` from the sampler, which gets all of them, to on_start.
 
@@ -88,6 +89,9 @@ class _SpanState:
         "is_overwritten",
         "is_pika_publish",
         "kind",
+        "marker_count",
+        "request_count",
+        "sent_call_id",
         "span_id",
         "visit",
     )
@@ -97,6 +101,8 @@ class _SpanState:
         self.kind = kind
         self.ancestor = ancestor  # The nearest one in the visit that is not internal.
         self.call_id = self.span_id = ""  # Of the latest injection.
+        self.sent_call_id = ""  # Of the latest request that http.client has sent.
+        self.request_count = self.marker_count = 0
         self.is_open = True
         self.is_covered = False
         self.is_overwritten = False  # A descendant has overwritten the injection of call_id.
@@ -238,6 +244,31 @@ class VisitProcessor(SpanProcessor):
                 self._write_call(visit, call_id, span_id, kind)
                 self._end_visit(visit)
         return call_id, kind
+
+    def record_extraction(self, parent: SpanContext, breadcrumb: str) -> None:
+        """Write an empty visit for a breadcrumb that arrived outside tracestate."""
+        detect_fork()
+        self._write_empty_visit(f"{parent.trace_id:032x}", f"{parent.span_id:016x}", SERVER, f" {breadcrumb}")
+
+    def record_request(self, context: SpanContext, head: bytes) -> None:
+        """Record that an HTTP request with the header lines `head` was sent while the span with `context` was current.
+
+        A redirect or a retry repeats the call ID, and any one visit would match it. Each request then gets a marker.
+        """
+        state: _SpanState | None = context.__dict__.get(_STATE_KEY)
+        if state is None or state.kind != CLIENT or not state.call_id or state.call_id.encode() not in head:
+            return
+        with self._lock:
+            if not state.is_open or state.visit.lock is not self._lock:
+                return
+            state.request_count += 1
+            if state.sent_call_id == state.call_id or state.marker_count:
+                while state.marker_count < min(state.request_count, _MAX_MARKER_COUNT + 1):  # The last stays unmatched.
+                    marker_id = ((context.span_id ^ _MARKER_MASK) + state.marker_count) % 2**64
+                    state.marker_count += 1
+                    state.visit.call_count += 1
+                    self._write_call(state.visit, f"{marker_id:016x}", state.span_id, CLIENT)
+            state.sent_call_id = state.call_id
 
     def _assign_call_id(self, state: _SpanState, carrier: object, token: str) -> str:
         state.is_covered = True

@@ -1,0 +1,62 @@
+package plugins
+
+import (
+	"encoding/hex"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/examples/payments/stack"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+// countRedirectedCalls runs program with a URL for each of paths, and returns the counts of its calls. The path /N is redirected N times.
+func countRedirectedCalls(t *testing.T, l loader, program string, paths ...string) (callCount, markerCount int) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if redirectCount, _ := strconv.Atoi(request.URL.Path[1:]); redirectCount > 0 {
+			http.Redirect(writer, request, "/"+strconv.Itoa(redirectCount-1), http.StatusTemporaryRedirect)
+		}
+	}))
+	defer server.Close()
+	agent, arguments := startMockAgent(t), []string{program}
+	for _, path := range paths {
+		arguments = append(arguments, server.URL+path)
+	}
+	l.runProgram(t, stack.Plugin, agent, arguments...)
+	records := takeVisitRecords(t, agent)
+	for _, record := range records.filterRecords("C") {
+		fields := strings.Fields(record)
+		id, err := strconv.ParseUint(fields[2], 16, 64)
+		require.NoError(t, err)
+		spanID, err := hex.DecodeString(fields[3])
+		require.NoError(t, err)
+		if (model.Call{ID: model.CallID(id), SpanID: [8]byte(spanID)}).IsRequestMarker() {
+			markerCount++
+		} else {
+			callCount++
+		}
+	}
+	require.Regexp(t, " "+strconv.Itoa(callCount+markerCount)+"$", records.filterRecords("E")[0])
+	return callCount, markerCount
+}
+
+func TestPythonRedirectExpectsACalleeForEachRequest(t *testing.T) {
+	t.Parallel()
+	callCount, markerCount := countRedirectedCalls(t, pythonLoader, "testdata/python/redirect.py", "/0", "/2")
+	require.Equal(t, 2, callCount)
+	require.Equal(t, 3, markerCount)
+}
+
+func TestJavaRedirectExpectsACalleeForEachRequest(t *testing.T) {
+	paths := []string{"/1"}
+	if isControl := testutil.StartKnownIssue(t); isControl {
+		paths = []string{"/0", "/0"}
+	}
+	callCount, markerCount := countRedirectedCalls(t, javaAgentLoader, "driver.Redirect", paths...)
+	require.Equal(t, 2, max(callCount, markerCount), testutil.KnownIssue)
+}
