@@ -14,3 +14,5 @@
 - **Test:** `TestSpanIsOmittedOnlyForACopyWithAllItsAttributes`.
 - **Cost:** One more pass over a trace in which distinct spans share an ID. Not measured. The export sends both if the richer copy comes in a later revision.
 - **Limit:** If each copy has something that the other lacks, both stay. Omitting one would lose data, and merging them would give a span that no client sent. P3 forbids both.
+- **Failed attempt:** Keeping one of two copies that differ only in attribute values dropped a value from the trace. `TestOnlyEqualSpansAreRemoved` and two more tests of
+  that promise failed. Neither copy says which one a Collector has edited.

@@ -14,8 +14,16 @@
 - **Cost:** A35 is open again (bug-shared-call-id.md): a base of stock `otelhttp` that injects again gives `call_unresolved`.
   So does a base of `retracehttp` that injects twice for one request.
   Speed was not measured.
-- **Remains:** An attempt that the base sends without injecting has the request's ID, which the first injected attempt may have too.
 
-**Open.** That is a proxy's retry inside the process: the attempts have equal headers, and the library cannot change a base's copy of them. An unmatched
-call for each further connection would make every retried request `incomplete`, also after a stale idle connection of `net/http`. A fix needs a count of attempts
-in the call record and of visits in the coordinator, which was not built. `TestRequestThatABaseTransportSendsTwiceExpectsTwoCallees` is the expected failure.
+## The same headers, sent twice (W77)
+
+- **Cause:** A base transport, or `net/http` itself after a failure of a reused connection, sent one call ID to several servers. Any one visit matched it.
+- **Fix:** Each client span of `otelhttp`, wrapped or not, observes the headers that `net/http` writes. Once a call ID is written twice, each request gets a
+  request marker, a call whose ID is derived from the span ID. The coordinator expects as many distinct entry spans below that span. It counts spans
+  because one request can have several visits. A marker only adds a condition, so it cannot make a trace `complete`. The accounting of `Call` is unchanged.
+- **Test:** `TestRepeatedRequestIsCompleteOnlyWithEachCallee`, `TestEachRequestOfARandomBaseTransportExpectsItsOwnCallee` (100 seeds), `TestEachRequestMarkerExpectsItsOwnEntrySpan`.
+- **Cost:** One `httptrace` hook for each such span; speed was not measured. A repeated request is `call_unresolved` if one attempt has no server span: it met a
+  stale idle connection, a proxy answered it, or the server filtered it or started a new trace. The first two look the same as a killed callee. So is a call of over 64 requests.
+
+**Open.** The library cannot see the headers of a transport that reports only `RecordConnection`, of an attempt with another context, or of a proxy. A request with no
+breadcrumb is not counted, and a stock SDK's span has no count. `TestRequestThatACustomTransportSendsTwiceExpectsTwoCallees` is the expected failure.

@@ -8,6 +8,13 @@
 - **Test:** `TestConsumerAcknowledgesLinksAboveTheLimit`, `TestConsumerAcknowledgesEachAddedLinkOnce`.
 - **Cost:** A span keeps its dropped links until it ends, and each start of a span stores and reads one more variable. Speed was not measured.
 
-**Open** in Java, whose span builder drops links before any extension sees them. Raising the limit would
-change the spans of the service's existing pipeline, and acknowledging each extracted context would also match a call whose visit is then lost.
-`OTEL_SPAN_LINK_COUNT_LIMIT` avoids the bug. `TestJavaConsumerAcknowledgesLinksAboveTheLimit` is the expected failure.
+## Java
+
+- **Cause:** The span builder drops links before any extension sees them. Raising the limit would change the spans of the service's existing pipeline.
+- **Fix:** Each thread keeps the contexts that it has extracted since it last started a span. If the latest are the span's kept links, in order, followed by exactly
+  one for each dropped link, those are acknowledged when the span ends.
+- **Test:** `TestConsumerAcknowledgesLinksAboveTheLimit`, `TestJavaConsumerAcknowledgesNoContextThatIsNotItsLink`.
+- **Cost:** A thread-local list of up to 10,000 contexts, which each extraction and each start of a span use. Speed was not measured.
+
+**Open** in Java for a link that was not extracted in that order, or is added after the start. The plug-in sees only the count of such links.
+`OTEL_SPAN_LINK_COUNT_LIMIT` avoids the bug. `TestJavaConsumerAcknowledgesAnUnextractedLinkAboveTheLimit` is the expected failure.

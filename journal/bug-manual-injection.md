@@ -6,6 +6,6 @@
 
 **Open.** No fix is safe. A handler that first sends those headers through an uninstrumented client or a queue, and then passes them to the instrumented client,
 makes the same calls to the plug-in with the same carriers. If that first callee is lost, it leaves no record, so both traces have the same records and one of them is partial.
-Cancelling the first call would extend W14 from nested client spans to every handler. The Go library makes that choice, which is part of W14.
+An attempt that cancelled the first call in Python passed the expected failure, and failed the test of the other case: it extends W14 to every handler. The Go library makes that choice, which is part of W14.
 Removing the redundant injection avoids the bug. `TestInjectionBeforeAnInstrumentedClientExpectsOneCallee` is the expected failure, and
 `TestClientSpanDoesNotHideTheCallOfAServerSpan` guards the other case.

@@ -12,5 +12,7 @@ A model that tested the first fix on the real programs, and wrote none of the co
   layer that records no address, below one that does, gives `call_unresolved`.
 - **Remains:** A nested call with its parent's address, or below a parent with none, passes for a lower layer: both forms have the same spans, and an RPC over
   instrumented HTTP is the usual one. An alias that shares no prefix, such as an IP address, gives `call_unresolved`, which is the lesser fault.
+- **Failed attempt:** Taking every nested call for another one made three whole traces of `TestGapsOfUncountedSpans` `incomplete`, among them an RPC over instrumented HTTP.
 
-**Open.** test/knownissues has an expected failure for each.
+**Open.** No fix exists: with the same address, and with an alias, a whole and a partial request have equal spans
+(`TestWholeAndPartialNestedCallsOfAStockSDKHaveEqualSpans`). test/knownissues has an expected failure for each.

@@ -11,6 +11,12 @@
   names with the same error text give `call_unresolved`, as does a refusal by a proxy.
 - **Rejected:** The plug-in could require `net`. That adds spans to the service's existing pipeline, and helps neither a pool nor the stock SDK.
 
-**Open (W132).** A sent request with no span of its connection, which the service destroys with an error that fits its own destination, has the same span as a
-refused one. The error is that of another connection to the same destination, or of one that has no span in the trace and has the same port or an error with no message.
-`TestNodeHTTPCallThatIsDestroyedWithARefusalOfItsDestinationExpectsACallee` is the expected failure.
+## A sent request that is destroyed with a refusal (W132)
+
+- **Cause:** A sent request with no span of its connection, which the service destroys with an error that fits its own destination, has the same span as a refused one.
+- **Fix:** The plug-in observes the socket of each request, and adds `network.peer.address` if a connected one fails with such an error. A span with a peer is never unsent.
+- **Test:** `TestNodeRequestThatIsDestroyedWithARefusalHasItsPeer`, `TestIsUnsentCall`.
+- **Cost:** A wrapper of `ClientRequest.onSocket`, and up to four listeners for each request. Speed was not measured.
+
+**Open** for the stock SDK, where no fix exists. With `instrumentation-http` 0.223, `destroyed_request.js` gave two sent requests and a refused one the same name, attributes, status
+and event, stack trace included, apart from their paths. `TestNodeHTTPCallThatIsDestroyedWithARefusalOfItsDestinationExpectsACallee` is the expected failure.

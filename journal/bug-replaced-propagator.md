@@ -18,3 +18,5 @@
   `TraceContextTextMapPropagator` for SQL comments. No declaration covers an injection of a server or internal span (A31), so each such trace would stay `incomplete`.
 
 **Open.** The case uses the Go library. test/knownissues has an expected failure.
+No rule of the coordinator can fix it: with and without the lost callee,
+the events are equal (`TestWholeAndPartialRequestsOfTheLibraryHaveEqualEvents`).

@@ -20,9 +20,13 @@
   (`TestEachAttemptThatABaseTransportInjectsHasItsOwnCallID`).
   Below `retracehttp`, a retry over `otelhttp`, or a second layer of it, made a further call that stayed unmatched after a refused connection (A38). If
   the request got no connection at all, up to 64 such calls now expect no callee either (`TestAttemptsExpectNoCalleeOnlyWithNoConnection`).
+- **Further fix:** In Go, the parent's call gets no empty visit if `net/http` has written its breadcrumb (`TestChildSpanDoesNotMatchTheCallOfAWrittenRequest`).
 
-**Open.** The reused carrier has no fix, as argued above. Without the empty visit, the Go library left a call unmatched for two layers of `otelhttp`, and
+**Open.** For any other send, the reused carrier has no fix: `TestWholeAndPartialRequestsOfTheLibraryHaveEqualEvents` runs both requests.
+Without the empty visit, the Go library left a call unmatched for two layers of `otelhttp`, and
 for a request that is injected before a wrapped client sends it (`TestStockOtelHTTPInTwoLayersLeavesNoUnmatchedCall`, `TestInjectedRequestThatIsSentTwiceMakesTwoCalls`).
 test/knownissues has an expected failure.
-A35 is open too: below stock `otelhttp`, the library cannot see whether an overwritten breadcrumb was sent. Its expected failure is
+A35 is open too: below stock `otelhttp`, an attempt kept the ID until `net/http` had written it. It passed the expected failure, but a base that had sent a copy
+of the first headers with another context then made one call for two servers, so a partial trace would be `complete`. The same test shows that both requests have equal events.
+The expected failure is
 `TestInjectionBelowStockOtelHTTPKeepsTheCall`.

@@ -5,5 +5,6 @@
 - **Cause:** Since the fix of W31, a child call with no address is not a lower layer of a parent that has one. Python's gRPC instrumentation records no address.
 
 **Open.** No fix is safe. A span around an uninstrumented call to that address, with a nested gRPC call to another service, has the same spans once its own callee is lost.
-Accepting that scope as a lower layer, or undoing the fix of W31, would make that partial trace `complete`. Omitting the outer span's address avoids the bug.
+`TestWholeAndPartialNestedCallsOfAStockSDKHaveEqualSpans` shows that with the stock Go SDK and a span of the same form.
+An attempt that accepted a child with no address passed the expected failure, and made two partial traces of `TestGapsOfUncountedSpans` `complete`. Omitting the outer span's address avoids the bug.
 `TestClientSpanWithAnAddressIsResolvedByPythonGRPC` is the expected failure.

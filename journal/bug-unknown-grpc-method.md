@@ -6,10 +6,11 @@
 - **Fix:** `retracegrpc` passes an `End` to `otelgrpc` after a trailer with no `Begin`.
 - **Test:** `TestUnknownGRPCMethodEndsItsVisit`.
 - **Cost:** One allocation for each RPC; not measured.
-- **Remains:** Unwrapped `otelgrpc` still does not end the span.
 
-Two other signals were considered by reading. The server's list of methods is in the span's context, but only under an unexported key of grpc-go. A finalizer could end
-a span that nothing refers to, but an idle process collects garbage only every 2 minutes, long after the status is due.
+## Unwrapped otelgrpc
 
-**Open.** No fix of that was built: the fault is in `otelgrpc`. The library sees only that the stream's context ends, as it also does
-when a client cancels a running handler, so ending the span then would cut real spans short. test/knownissues has an expected failure.
+- **Fix:** The library finds the server in the span's context, and ends the span with its stream if the method is not registered and there is no `UnknownServiceHandler`.
+  The context key and that option are unexported, so it uses reflection. With any unexpected type, or a span name other than the method, it does nothing.
+- **Test:** `TestUnknownGRPCMethodEndsItsVisit`, `TestCancellationDoesNotEndTheSpanOfARunningGRPCHandler`.
+- **Cost:** One map lookup for each RPC, and a few reflective calls for one whose method is not registered; not measured.
+- **Failed attempt:** Ending every span with its stream cut short the span of a cancelled handler, which the second test showed.

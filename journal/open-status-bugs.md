@@ -1,7 +1,7 @@
 # Status bugs with no fix
 
 In each case two different histories give the coordinators the same input, so no rule can be right for both. A whole trace that is `incomplete` is the lesser fault.
-Each has its own `bug-*.md`. Those of A17, A46 and W26 describe an attempt that was built and failed.
+Each has its own `bug-*.md`. Those of A17, A46, A48, W26 and W31 describe an attempt that was built and failed.
 
 | Bug | The two histories | What would tell them apart |
 |---|---|---|
