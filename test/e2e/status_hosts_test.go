@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -149,24 +150,30 @@ func testReturningHost(t *testing.T, coordinatorFlags ...string) {
 func testRepeatedTrigger(t *testing.T) {
 	fleet := startStockFleet(t)
 	wholeID, partialID := fleet.exportRequest(t), fleet.exportCaller(t)
-	expected := map[client.TraceID]string{wholeID: client.StatusComplete, partialID: client.StatusIncomplete}
-	startTime := time.Now()
+	reader, startTime := fleet.Coordinators[0].Client, time.Now()
+	isUnresolvedCall := func(missing client.Missing) bool { return missing.Reason == "call_unresolved" }
 	var triggerTime time.Time
-	testutil.WaitUntil(t, "a search shows the status of each trace", func() bool {
+	testutil.WaitUntil(t, "each trace has a finished revision, and a search shows the status of a read", func() bool {
 		if time.Since(triggerTime) >= 4*time.Second {
-			for id := range expected {
-				triggerTrace(t, fleet.Agents[0], id, "slow")
-			}
+			triggerTrace(t, fleet.Agents[0], wholeID, "slow")
+			triggerTrace(t, fleet.Agents[0], partialID, "slow")
 			triggerTime = time.Now()
 		}
-		page, err := fleet.Coordinators[0].Client.ListTraces(t.Context(), client.Query{})
-		return err == nil && len(page.Traces) == len(expected) &&
+		whole, wholeErr := reader.GetTrace(t.Context(), wholeID)
+		partial, partialErr := reader.GetTrace(t.Context(), partialID)
+		page, err := reader.ListTraces(t.Context(), client.Query{})
+		if errors.Join(wholeErr, partialErr, err) != nil {
+			return false
+		}
+		// A read adds pendingTriggerEntry to the entries of the finished revision, so with no other one that revision is complete.
+		isRevisionComplete := whole.Status == client.StatusComplete || slices.Equal(whole.Missing, []client.Missing{pendingTriggerEntry})
+		expected := map[client.TraceID]string{wholeID: whole.Status, partialID: client.StatusIncomplete}
+		return isRevisionComplete && slices.ContainsFunc(partial.Missing, isUnresolvedCall) && len(page.Traces) == len(expected) &&
 			!slices.ContainsFunc(page.Traces, func(summary client.Summary) bool { return summary.Status != expected[summary.TraceID] })
 	})
 
 	require.NoError(t, checkComplete(waitForLastTrigger(t, fleet.Coordinators[0], wholeID, startTime), 2, 1))
 	trace := waitForTrace(t, fleet.Coordinators[0], partialID)
 	require.Equal(t, client.StatusIncomplete, trace.Status)
-	isUnresolvedCall := func(missing client.Missing) bool { return missing.Reason == "call_unresolved" }
 	require.True(t, slices.ContainsFunc(trace.Missing, isUnresolvedCall), "missing: %+v", trace.Missing)
 }
