@@ -8,3 +8,4 @@
 - **Cost:** A second insertion for each evicted stored summary, and a second lookup only after a match; not measured. The [share of stored traces](bug-stored-traces-shorten-history.md) in the set is unchanged, so that share
   holds half as many. A host on which nearly every trace is stored remembers them for half as long, after which [D19](bug-expired-trace-after-overwrite.md) applies.
 - **Rejected:** Without the lookup, a partial trace can be `complete`. A second key derived from the feed key would still match each trace with the same 40 bits, which is up to one in two million.
+- **Remains:** The opposite match, of a key in the feed with any entry, is [A49](bug-shared-feed-key.md). It has the same symptom. Stored traces now fill their share of the set twice as fast, which raises that rate until the share is full.
