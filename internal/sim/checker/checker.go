@@ -27,8 +27,18 @@ type TraceReader interface {
 	GetTraces(ctx context.Context, ids []client.TraceID) ([]*client.Trace, error)
 }
 
+// FinishedTrace is a checked request. Request is valid only during the call that passes it.
+type FinishedTrace struct {
+	Request                 *workload.Request
+	Trace                   *client.Trace
+	TriggerTime, PinLatency time.Duration
+}
+
 // Checker checks one machine's share of the requests.
 type Checker struct {
+	// OnFinishedTrace, if set, gets each accepted request that has a finished trace and no violation. Calls are concurrent.
+	OnFinishedTrace func(FinishedTrace)
+
 	workload       *workload.Workload
 	machine        workload.Machine
 	answers        *ledger.Ledger

@@ -94,6 +94,9 @@ func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, re
 	if o.Complete+o.Incomplete > 0 || found != nil && strings.HasPrefix(found.kind, violationLostAfterAcceptance) {
 		w.measurePinLatency(o, trace)
 	}
+	if w.OnFinishedTrace != nil && isAccepted && o.Complete+o.Incomplete > 0 {
+		w.OnFinishedTrace(FinishedTrace{request, trace, o.triggerTime, o.pinLatency})
+	}
 	w.recordOutcome(o)
 }
 

@@ -43,6 +43,8 @@ type Options struct {
 	ClusterID string
 	// Shares holds the part of each stream that visits the hosts of the generator.
 	Shares []*workload.Share
+	// OnAnswer, if set, gets each answer with a delay that the ledger has not rounded. Calls are concurrent.
+	OnAnswer func(key ledger.Key, answer ledger.Answer, delay time.Duration)
 }
 
 // Generator runs once.

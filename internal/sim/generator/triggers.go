@@ -57,6 +57,9 @@ func (g *Generator) recordAnswer(key ledger.Key, firstTime time.Duration, err er
 	case errors.Is(err, sdk.ErrStorageFull):
 		answer = ledger.StorageFull
 	}
-	g.answers.RecordAnswer(key, answer, g.getTime()-firstTime)
+	delay := g.getTime() - firstTime
+	if g.answers.RecordAnswer(key, answer, delay); g.options.OnAnswer != nil {
+		g.options.OnAnswer(key, answer, delay)
+	}
 	counter.Add(1)
 }

@@ -70,22 +70,24 @@ func (h *Histogram) Merge(other *Histogram) {
 
 // GetPercentiles returns nearest-rank percentiles.
 func (h *Histogram) GetPercentiles() Percentiles {
+	sampleCount := int64(h.getSketch().GetCount()) + h.infiniteCount
+	return Percentiles{P50: h.GetQuantile(0.5), P99: h.GetQuantile(0.99), Max: h.GetQuantile(1), SampleCount: sampleCount}
+}
+
+// GetQuantile returns the nearest-rank quantile in milliseconds, or nil if it is infinite.
+func (h *Histogram) GetQuantile(quantile float64) *float64 {
 	finiteCount := h.getSketch().GetCount()
-	sampleCount := int64(finiteCount) + h.infiniteCount
-	getValue := func(quantile float64) *float64 {
-		rank := math.Ceil(quantile * float64(sampleCount))
-		if rank > finiteCount {
-			return nil
-		}
-		if rank == finiteCount {
-			return new(h.maxMS)
-		}
-		// The sketch returns the sample whose zero-based index is floor(quantile * (count - 1)).
-		value, err := h.sketch.GetValueAtQuantile((rank - 0.5) / (finiteCount - 1))
-		panicOnError(err)
-		return new(min(math.Round(value*1000)/1000, h.maxMS))
+	rank := math.Ceil(quantile * (finiteCount + float64(h.infiniteCount)))
+	if rank > finiteCount {
+		return nil
 	}
-	return Percentiles{P50: getValue(0.5), P99: getValue(0.99), Max: getValue(1), SampleCount: sampleCount}
+	if rank == finiteCount {
+		return new(h.maxMS)
+	}
+	// The sketch returns the sample whose zero-based index is floor(quantile * (count - 1)).
+	value, err := h.sketch.GetValueAtQuantile((rank - 0.5) / (finiteCount - 1))
+	panicOnError(err)
+	return new(min(math.Round(value*1000)/1000, h.maxMS))
 }
 
 type encodedHistogram struct {

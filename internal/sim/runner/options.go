@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -11,8 +12,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
+	"github.com/dalmora-pay/retrace/internal/sim/checker"
+	"github.com/dalmora-pay/retrace/internal/sim/clock"
 	"github.com/dalmora-pay/retrace/internal/sim/fault"
 	"github.com/dalmora-pay/retrace/internal/sim/generator"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
@@ -52,6 +56,10 @@ type Options struct {
 	CheckWorkerCount int
 	ProfileDirectory string
 	ResultPath       string
+
+	// OnFinishedTrace and WatchCluster have no flag, and may be nil. WatchCluster runs beside the generator, and the check waits for it.
+	OnFinishedTrace func(checker.FinishedTrace)
+	WatchCluster    func(context.Context, *localcluster.Cluster, *clock.Clock)
 
 	// The remaining fields are for a run against coordinators that are already running.
 	Machine              workload.Machine

@@ -175,6 +175,7 @@ func (r *run) runScenario(ctx context.Context) error {
 		return err
 	}
 	requestChecker := checker.New(r.workload, r.options.Machine, r.answers, r.newHostLogReader(ctx), r.clock)
+	requestChecker.OnFinishedTrace = r.options.OnFinishedTrace
 	var waitForSoak func()
 	if r.options.SoakRetention > 0 {
 		waitForSoak = r.startSoak(ctx, requestChecker)
@@ -233,6 +234,9 @@ func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator,
 	running.Go(func() {
 		polled = requestChecker.PollSamples(ctx, &traceReader{api: r.api, attemptTimeout: pollTimeout})
 	})
+	if r.options.WatchCluster != nil {
+		running.Go(func() { r.options.WatchCluster(ctx, r.cluster, r.clock) })
+	}
 	if r.options.ProfileDirectory != "" {
 		if err := r.saveProfiles(ctx); err != nil {
 			r.logger.Warn("some profiles were not saved", "error", err)
