@@ -5,4 +5,4 @@
 - **Cause:** Nothing compared these flags between nodes.
 - **Fix:** `init`, `add` and `replace` compare the back end, bucket and prefix with those of the node that runs the command.
 - **Test:** `TestNodeWithAnotherStoreIsRefused`.
-- **Cost:** One optional field in a node's identity. A member that restarts with another bucket or prefix is not checked.
+- **Cost:** One optional field in a node's identity. For a restart, see bug-restart-with-other-bucket.md.

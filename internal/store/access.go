@@ -3,9 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"sync/atomic"
 
 	"github.com/dalmora-pay/retrace/internal/store/s3"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
 )
 
 var errAccessUnchecked = errors.New("the first request to --s3-endpoint has no answer yet")
@@ -43,4 +46,25 @@ func (node *Node) checkBucketAccess() error {
 		node.access.failure.Store(&err)
 	}
 	return err
+}
+
+// recordLocation waits for a shard and a usable bucket, so that flags which `add` or the service has refused can be corrected.
+func (node *Node) recordLocation() error {
+	node.mutex.Lock()
+	hasShard := len(node.shards) > 0
+	node.mutex.Unlock()
+	if _, err := os.Stat(node.locationPath); !errors.Is(err, fs.ErrNotExist) || !hasShard || node.CheckBackend() != nil {
+		return nil
+	}
+	return durable.WriteFile(node.locationPath, []byte(node.config.FormatLocation()))
+}
+
+// checkLocationUnchanged fails if the node has used another bucket or prefix. No other node could read what it would store.
+func (node *Node) checkLocationUnchanged() error {
+	recorded, _ := os.ReadFile(node.locationPath) // It is absent until the node has used a bucket.
+	if configured := node.config.FormatLocation(); len(recorded) > 0 && string(recorded) != configured {
+		return fmt.Errorf("the flags are %s, but this coordinator has used %s: correct them or, if you have moved all objects, delete %s",
+			configured, recorded, node.locationPath)
+	}
+	return nil
 }

@@ -77,6 +77,8 @@ type Node struct {
 	coordinator Coordinator
 	holders     *erasure.Cluster
 	disk        diskState
+	// locationPath is the file with the result of Config.FormatLocation from the first use of the bucket.
+	locationPath string
 
 	// Tests replace these before Start.
 	packBytes           int64
@@ -113,7 +115,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 
 // Start opens the fragment files in directory, and starts the work that the shards share. It must precede OpenShard.
 func (node *Node) Start(directory string, coordinator Coordinator) {
-	node.coordinator = coordinator
+	node.coordinator, node.locationPath = coordinator, filepath.Join(filepath.Dir(directory), "bucket-location")
 	node.holders = erasure.NewCluster(erasure.ClusterOptions{
 		LocalName: node.name, Network: node.network, IsDiskLow: node.disk.isLow.Load, Logger: node.logger,
 		GetTopology: coordinator.GetStorageTopology, MinParity: node.config.Parity, MinSlowDelay: node.minSlowDelay, MemoryLimitBytes: node.config.MemoryLimitBytes,
@@ -129,6 +131,7 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 	}
 	if node.bucket != nil {
 		node.startPeriodicTask("check bucket access", node.maintenanceInterval, nil, node.checkBucketAccess)
+		node.startPeriodicTask("record bucket location", node.maintenanceInterval, nil, node.recordLocation)
 		return
 	}
 	_, _ = checkDisk(), pollHolders() // The periodic task logs a failure.

@@ -97,6 +97,9 @@ type Shard struct {
 
 // OpenShard opens the replica in directory, with an empty catalog. Raft then restores and replays the catalog.
 func (node *Node) OpenShard(shard int, directory, clusterID string, group Group) (*Shard, error) {
+	if err := node.checkLocationUnchanged(); err != nil {
+		return nil, fmt.Errorf("open store of shard %d: %w", shard, err)
+	}
 	s := &Shard{node: node, number: shard, label: strconv.Itoa(shard), directory: directory, group: group, mux: http.NewServeMux()}
 	s.taskGroup = newTaskGroup(node.logger.With("shard", shard))
 	s.logID = xxhash.Sum64String(clusterID + "/" + s.label)
