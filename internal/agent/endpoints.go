@@ -4,20 +4,39 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 )
 
 func (a *Agent) newMux(guard *httpapi.Guard, otlpReceiver http.Handler) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("POST /v1/traces", guard.Require(httpapi.ScopeTrigger, otlpReceiver))
-	mux.Handle("GET /api/v1/propagation", guard.Require(httpapi.ScopeTrigger, a.propagation))
+	mux.Handle("POST /v1/traces", a.guardExport(guard, otlpReceiver))
+	mux.Handle("GET /api/v1/propagation", a.guardExport(guard, a.propagation))
 	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeMetrics, http.HandlerFunc(a.handleStatus)))
 	mux.Handle("POST /api/v1/rules/reload", guard.Require(httpapi.ScopeTrigger, http.HandlerFunc(a.handleReload)))
 	httpapi.RegisterTriggers(mux, guard, a.submitHTTPTrigger, a.prepareRelated)
 	httpapi.RegisterMonitoring(mux, guard, a.registry, a.uplink.CheckReady)
 	httpapi.RegisterFallback(mux)
 	return mux
+}
+
+// guardExport protects an endpoint that only exporters call.
+func (a *Agent) guardExport(guard *httpapi.Guard, handler http.Handler) http.Handler {
+	guarded := guard.Require(httpapi.ScopeTrigger, handler)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		a.recordRevokedExporter(guard, request.Header.Get("Authorization"))
+		guarded.ServeHTTP(writer, request)
+	})
+}
+
+// recordRevokedExporter records a loss for a running service whose token was revoked. A token that was never valid has no
+// effect, so that a client without credentials cannot make traces incomplete.
+func (a *Agent) recordRevokedExporter(guard *httpapi.Guard, authorization string) {
+	if guard.HasLostTriggerScope(authorization) {
+		a.pipeline.untrackedExportAt.Store(new(time.Now()))
+		otlpSink{a}.RecordLoss()
+	}
 }
 
 func (a *Agent) handleStatus(writer http.ResponseWriter, _ *http.Request) {

@@ -148,6 +148,10 @@ func (p *pipeline) ingestRecords(records takeover.Records) {
 	if records.Watermark != nil {
 		p.RecordPluginProcess()
 		p.WithdrawSilence(&p.silences, records.Watermark.ProcessID, records.Watermark.Time)
+		if !p.watermarks.canTrack(*records.Watermark) {
+			p.untrackedExportAt.Store(new(now))
+			p.RecordLoss(watermarkTimeout, true)
+		}
 		if delay := p.watermarks.recordWatermark(now, *records.Watermark, p.requestBacklog.GetAge()); delay >= buffer.MinStall {
 			p.RecordBacklog(delay)
 		}

@@ -37,6 +37,8 @@ type pipeline struct {
 	inputLag                 atomic.Int64 // model.HostLoad.InputLag after the last drain.
 	// freePagesDeadline is when waitForFreePages starts to refuse. It is nil if no input has waited since isFull was set.
 	freePagesDeadline atomic.Pointer[time.Time]
+	// untrackedExportAt is the last request of an exporter that has a revoked token or does not fit in watermarks, or nil.
+	untrackedExportAt atomic.Pointer[time.Time]
 
 	hasRulesError, hasRedactionError atomic.Bool // Whether the errors of settingsState are set.
 
@@ -122,6 +124,9 @@ func (p *pipeline) checkExportsLocked(now time.Time, waitAge time.Duration) time
 	}
 	for _, process := range p.watermarks.removeSilentProcesses(now) {
 		p.RecordSilence(&p.silences, process.ID, process.ClockAge, process.Lag)
+	}
+	if requestedAt := p.untrackedExportAt.Load(); requestedAt != nil && now.Sub(*requestedAt) < untrackedExportTimeout {
+		p.RecordLoss(now.Sub(*requestedAt), true) // The exporter may be running between its requests.
 	}
 	delay = max(delay, p.watermarks.measureLag(now)-buffer.PluginExportWait)
 	p.SetExportDelay(delay)

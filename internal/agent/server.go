@@ -62,6 +62,7 @@ func (a *Agent) startServers() error {
 		a.logger.Warn("opening the log of plug-in sequence numbers failed", "error", err)
 	}
 	s.grpc = otlpReceiver.NewGRPCServer(func(authorization, clientAddress string) error {
+		a.recordRevokedExporter(s.grpcGuard, authorization)
 		return s.grpcGuard.Authorize(httpapi.ScopeTrigger, authorization, "OTLP/gRPC", clientAddress)
 	})
 	s.grpcListener = a.startServer(s.grpc.Serve, a.listeners.grpc.Listener, "grpc", connlimit.ListenerOptions{

@@ -10,8 +10,11 @@ import (
 const (
 	// watermarkTimeout is the silence after which a plug-in process that has not made its final export counts as killed.
 	watermarkTimeout = 5 * time.Second
-	// maxWatermarkCount limits the tracked processes. The export wait alone covers any further ones.
-	maxWatermarkCount = 1024
+	// maxWatermarkCount limits the tracked processes. The kill of a further one would be unnoticed, so it counts as a loss while it runs.
+	maxWatermarkCount = 4096
+	// untrackedExportTimeout is how long the loss of an untracked exporter continues after its last request. A plug-in repeats
+	// a request after 5 s if its token is refused.
+	untrackedExportTimeout = 15 * time.Second
 	// A process's clock may be slower than the agent's by one part in clockDriftDivisor.
 	clockDriftDivisor = 1000
 	// The agent is the bottleneck of an export if it holds each request for one part in bottleneckDivisor of the time between
@@ -33,11 +36,17 @@ type processWatermark struct {
 	queueDelay time.Duration
 }
 
+// canTrack reports whether watermark is a final export, or the table has its process or the capacity for it.
+func (table watermarkTable) canTrack(watermark counted.Watermark) bool {
+	_, isKnown := table[watermark.ProcessID]
+	return watermark.Time == 0 || isKnown || len(table) < maxWatermarkCount
+}
+
 // recordWatermark follows the last record of a request, and returns the time for which the request waited. serviceTime
 // is the part of it since the agent has read the request.
 func (table watermarkTable) recordWatermark(now time.Time, watermark counted.Watermark, serviceTime time.Duration) time.Duration {
 	previous, isKnown := table[watermark.ProcessID]
-	if watermark.Time == 0 || !isKnown && len(table) >= maxWatermarkCount {
+	if watermark.Time == 0 || !table.canTrack(watermark) {
 		delete(table, watermark.ProcessID)
 		return 0
 	}

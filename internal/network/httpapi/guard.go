@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
@@ -35,6 +36,8 @@ type Guard struct {
 	logger       *slog.Logger
 	tokenFiles   map[Scope]*reload.Value[tokenNames] // Nil if the listener requires no token.
 	loopbackOnly bool
+	// triggerDigests has as keys the digests of all tokens that have granted ScopeTrigger since NewGuard.
+	triggerDigests sync.Map
 }
 
 // NewGuard loads the listener's tokens. It refuses a non-loopback address that has neither tokens nor the opt-out.
@@ -60,7 +63,15 @@ func (guard *Guard) loadTokens(directory string) error {
 	tokenCount := 0
 	for _, scope := range allScopes {
 		path := GetTokenPath(directory, scope)
-		file, err := reload.Load(guard.getLogger(), func(contents [][]byte) (tokenNames, error) { return indexTokenFile(path, contents[0]) }, path)
+		file, err := reload.Load(guard.getLogger(), func(contents [][]byte) (tokenNames, error) {
+			names, err := indexTokenFile(path, contents[0])
+			if err == nil && (scope == ScopeTrigger || scope == ScopeAdmin) {
+				for digest := range names {
+					guard.triggerDigests.Store(digest, nil)
+				}
+			}
+			return names, err
+		}, path)
 		if err != nil {
 			return fmt.Errorf("load tokens: %w", err)
 		}
@@ -94,6 +105,16 @@ func (guard *Guard) authorizeRecord(scope Scope, authorization string, record *a
 		_ = record.writeLine(guard.getLogger()) // The request is rejected in either case.
 	}
 	return err
+}
+
+// HasLostTriggerScope reports whether the value of an Authorization header granted ScopeTrigger earlier, and no longer does.
+func (guard *Guard) HasLostTriggerScope(authorization string) bool {
+	if _, err := guard.findToken(ScopeTrigger, authorization); err == nil {
+		return false
+	}
+	_, token, _ := strings.Cut(authorization, " ")
+	_, wasGranted := guard.triggerDigests.Load(sha256.Sum256([]byte(strings.TrimSpace(token))))
+	return wasGranted
 }
 
 // findToken returns the name of a known token, and an error unless it grants scope.
