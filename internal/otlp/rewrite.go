@@ -9,6 +9,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp/schema"
 )
 
+// A destination above minDoubledBytes doubles its capacity once it has less than minFreeBytes. append would grow it by a quarter,
+// which leaves four times its size as garbage if millions of small values grow.
+const minDoubledBytes, minFreeBytes = 256 << 10, 64
+
 // Rewriter copies messages and replaces strings and attribute values in them, at any depth. A function returns its
 // argument to keep it, and a nil function keeps everything. Bytes from a malformed field on are omitted.
 type Rewriter struct {
@@ -45,6 +49,9 @@ func (rewriter *Rewriter) appendFields(destination, data []byte, message schema.
 	var f field
 	for size := f.read(data); size > 0; size = f.read(data) {
 		child := message.GetFieldType(f.number)
+		if len(destination) > minDoubledBytes && cap(destination)-len(destination) < minFreeBytes {
+			destination = append(make([]byte, 0, 2*len(destination)), destination...)
+		}
 		if f.bytes == nil {
 			destination = append(destination, data[:size]...)
 		} else if content, final := rewriter.replaceContent(key, f.bytes, child); final {

@@ -236,7 +236,9 @@ func (x *transaction) copySpan(span *ring.Span) {
 	x.prepareToCopy(len(span.Data))
 	source, data := &span.Source, span.Data
 	if x.redact != nil {
-		source, data = x.redact(source, data)
+		if source, data = x.redact(source, data); len(data) > len(span.Data) {
+			x.prepareToCopy(len(data))
+		}
 	}
 	var fields otlp.SpanFields
 	if otlp.ScanSpan(data, &fields) == nil {

@@ -104,7 +104,9 @@ func (redactor *Redactor) redactSpan(span []byte) []byte {
 		}
 		redactor.span, rest = redactor.appendSpanField(append(redactor.span, rest[:start]...), rest[start:end]), rest[end:]
 	}
-	return redactor.span
+	redacted := redactor.span
+	redactor.span = codec.ResetScratch(redacted) // A large copy must not stay live until the next span.
+	return redacted
 }
 
 func (redactor *Redactor) redactSource(source *otlp.Source) *otlp.Source {
