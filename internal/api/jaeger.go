@@ -109,16 +109,50 @@ func (e endpoints) searchJaegerTraces(request *http.Request, data *jsonList) err
 	if auditTraces(request, describeSearch(parameters), ids); err != nil {
 		return err
 	}
-	return e.forEachTrace(request.Context(), ids, func(trace *client.Trace, spans *assembly.Assembler) error {
-		if trace == nil { // It was deleted or expired after the search.
-			return nil
-		}
-		warnings := describeIncompleteness(trace)
+	writeTrace := func(trace *client.Trace, spans *assembly.Assembler, warnings []string) error {
 		if slices.Contains(possibleIDs, trace.TraceID) {
 			warnings = slices.Insert(warnings, 0, possibleMatchWarning)
 		}
-		return data.startElement().writeJaegerTrace(trace, spans, warnings)
-	})
+		previousLength := data.stream.Len()
+		err := data.startElement().writeJaegerTrace(trace, spans, warnings)
+		if _, isRefused := errors.AsType[*model.TraceMemoryError](err); isRefused { // No part of the trace was flushed.
+			data.stream.Truncate(previousLength)
+			data.count--
+		}
+		return err
+	}
+	for {
+		err := e.forEachTrace(request.Context(), ids, func(trace *client.Trace, spans *assembly.Assembler) error {
+			if trace == nil { // It was deleted or expired after the search.
+				return nil
+			}
+			return writeTrace(trace, spans, describeIncompleteness(trace))
+		})
+		refusal, isRefused := errors.AsType[*model.TraceMemoryError](err)
+		if !isRefused {
+			return err
+		}
+		warning := "The spans of this trace are not shown: " + refusal.Cause.Error() + "."
+		if err := writeTrace(describeUnreadTrace(refusal.TraceID, result.matches), new(assembly.Assembler), []string{warning}); err != nil {
+			return err
+		}
+		if ids = ids[slices.Index(ids, refusal.TraceID)+1:]; len(ids) == 0 {
+			return nil
+		}
+	}
+}
+
+// describeUnreadTrace returns what the index has of a trace, which is only the ID unless it is one of matches.
+func describeUnreadTrace(id model.TraceID, matches []match) *client.Trace {
+	trace := &client.Trace{TraceID: id}
+	if index := slices.IndexFunc(matches, func(listed match) bool { return listed.header.TraceID == id }); index >= 0 {
+		summary := assembly.SummarizeTrace(&matches[index].header)
+		trace.Status = summary.Status
+		for _, name := range summary.TriggerNames {
+			trace.Triggers = append(trace.Triggers, client.Trigger{Name: name, AcceptedAt: summary.AcceptedAt})
+		}
+	}
+	return trace
 }
 
 // writeJaegerTrace repeats the warnings on the root spans, or else on the last span, because Grafana shows only the

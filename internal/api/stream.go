@@ -11,6 +11,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
@@ -20,6 +21,11 @@ const (
 	flushBytes      = 256 << 10
 	// writeTimeout releases the memory of a client that stops reading.
 	writeTimeout = 30 * time.Second
+	// The conversion of a chunk reserves its memory if otlp.EstimateDecodedBytes exceeds maxUnreservedBytes, which no trace
+	// below minEstimatedTraceBytes does. It waits for up to reservationTimeout.
+	maxUnreservedBytes     = 16 << 20
+	minEstimatedTraceBytes = 32 << 10
+	reservationTimeout     = 5 * time.Second
 )
 
 // responseStream sends a 200 response in parts. Until its first flush, a failure can still become an error response.
@@ -96,6 +102,27 @@ func (l *jsonList) startElement() *responseStream {
 
 // chunkSource is the signature of assembly.Assembler.ForEachChunk.
 type chunkSource func(ctx context.Context, visit func(protobuf []byte) error) error
+
+// reserveConversion reserves the memory for the chunk of spans that needs the most. It precedes the trace's first flush, so
+// that a refusal can be reported.
+func (s *responseStream) reserveConversion(id model.TraceID, spans *assembly.Assembler) (release func(), err error) {
+	var neededBytes int64
+	if spans.GetProtobufSize() >= minEstimatedTraceBytes {
+		err = spans.ForEachChunk(s.ctx, func(protobuf []byte) error {
+			neededBytes = max(neededBytes, otlp.EstimateDecodedBytes(protobuf))
+			return s.ctx.Err()
+		})
+	}
+	if err != nil || neededBytes <= maxUnreservedBytes {
+		return func() {}, err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, reservationTimeout)
+	defer cancel()
+	if release, err = s.budget.Reserve(ctx, neededBytes); err != nil {
+		return nil, &model.TraceMemoryError{TraceID: id, Cause: err}
+	}
+	return release, nil
+}
 
 // convertChunks calls convert, which appends to the stream, within the readers' share of the processors.
 func (s *responseStream) convertChunks(forEachChunk chunkSource, convert func(protobuf []byte) error) error {

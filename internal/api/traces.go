@@ -15,10 +15,15 @@ func (e endpoints) getTrace(writer http.ResponseWriter, request *http.Request) e
 		if stream.writeJSON("", trace); request.URL.Query().Get("spans") == "false" {
 			return nil
 		}
+		release, err := stream.reserveConversion(trace.TraceID, spans)
+		if err != nil {
+			return err
+		}
+		defer release()
 		stream.Truncate(stream.Len() - len("}"))
 		stream.WriteString(`,"resourceSpans":[`)
 		resources := jsonList{stream: stream}
-		err := stream.convertChunks(spans.ForEachChunk, func(protobuf []byte) error {
+		err = stream.convertChunks(spans.ForEachChunk, func(protobuf []byte) error {
 			document, err := otlpjson.ConvertToJSON(protobuf)
 			if err == nil {
 				resources.startElement().Write(extractResourceSpans(document))

@@ -23,6 +23,11 @@ const maxDescribedMissing = 32
 // convertForViewer calls convert with chunks of the trace in the form that Grafana's data sources need (docs/grafana.md):
 // at least one span, a service name and the trace's status on every resource, usable times, and valid UTF-8.
 func (s *responseStream) convertForViewer(trace *client.Trace, spans *assembly.Assembler, convert func(ptrace.Traces) error) error {
+	release, err := s.reserveConversion(trace.TraceID, spans)
+	if err != nil {
+		return err
+	}
+	defer release()
 	header := model.TraceHeader{TraceID: trace.TraceID}
 	if len(trace.Triggers) > 0 {
 		header.AcceptedAtUnixMicro = trace.Triggers[0].AcceptedAt.UnixMicro()

@@ -26,7 +26,7 @@ const maxUnconfirmedCount = 100
 type deletion struct {
 	DryRun   bool             `json:"dry_run"`
 	TraceIDs []client.TraceID `json:"trace_ids"`
-	// PossibleMatches are not deleted. Whether they match depends on a redacted value, or on an operation that is not indexed.
+	// PossibleMatches are not deleted. Whether they match depends on a redacted value, an operation that is not indexed, or unreadable spans.
 	PossibleMatches []client.TraceID    `json:"possible_matches,omitempty"`
 	Purge           *client.PurgeResult `json:"purge,omitempty"`
 }
@@ -54,8 +54,8 @@ func newDeleteCommand() (command *cobra.Command) {
 			return err
 		})
 		if count := len(result.PossibleMatches); err == nil && count > 0 && !result.DryRun {
-			return fmt.Errorf("%d traces may match and remain, because a value is redacted or an operation is not indexed: select them by another filter, "+
-				"or delete them by ID", count)
+			return fmt.Errorf("%d traces may match and remain, because a value is redacted or an operation is not indexed, or a trace is too large "+
+				"to read under --memory-limit: select them by another filter, or delete them by ID", count)
 		}
 		return err
 	})

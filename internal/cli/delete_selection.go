@@ -33,7 +33,7 @@ type matchLevel int
 
 const (
 	matchNone     matchLevel = iota
-	matchPossible            // A value that would decide is redacted, or is an operation beyond the limit of the index.
+	matchPossible            // A value that would decide is redacted, is an operation beyond the limit of the index, or is unreadable.
 	matchCertain
 )
 
@@ -230,7 +230,19 @@ func (s *traceSelector) scanTraces(ctx context.Context, query client.Query, prog
 }
 
 func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID, matchTrace traceMatcher, maxLevel matchLevel) error {
+	if len(ids) == 0 {
+		return nil
+	}
 	traces, err := s.client.GetTraces(ctx, ids)
+	if client.HasStatus(err, http.StatusTooManyRequests) { // The message names a trace that is too large for the coordinator's memory.
+		if index := slices.IndexFunc(ids, func(id client.TraceID) bool { return strings.Contains(err.Error(), id.String()) }); index >= 0 {
+			s.raiseLevel(ids[index], matchPossible)
+			if err := s.scanBatch(ctx, ids[:index], matchTrace, maxLevel); err != nil {
+				return err
+			}
+			return s.scanBatch(ctx, ids[index+1:], matchTrace, maxLevel)
+		}
+	}
 	for _, trace := range traces {
 		if trace == nil { // It has expired since the search.
 			continue
@@ -240,12 +252,16 @@ func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID, mat
 			return fmt.Errorf("trace %s: %w", trace.TraceID, err)
 		}
 		if s.scannedCount.Add(1); level != matchNone {
-			s.mutex.Lock()
-			s.levels[trace.TraceID] = max(s.levels[trace.TraceID], min(level, maxLevel))
-			s.mutex.Unlock()
+			s.raiseLevel(trace.TraceID, min(level, maxLevel))
 		}
 	}
 	return err
+}
+
+func (s *traceSelector) raiseLevel(id client.TraceID, level matchLevel) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.levels[id] = max(s.levels[id], level)
 }
 
 // parseSearchValue removes the space around text, and then one pair of double quotes, as a search does.

@@ -158,10 +158,13 @@ func (n *Node) visitLargeTrace(
 ) (neededBytes int64, err error) {
 	release, err := n.reserveMemory(ctx, byteCount)
 	if err != nil {
-		return 0, err
+		return 0, &model.TraceMemoryError{TraceID: id, Cause: err}
 	}
 	defer release()
 	response, err := n.lookUpInShard(ctx, shard, []model.TraceID{id}, byteCount)
+	if errors.Is(err, budget.ErrExhausted) {
+		return 0, &model.TraceMemoryError{TraceID: id, Cause: err}
+	}
 	if len(response.Traces) == 0 {
 		return response.NeededBytes, err
 	}
