@@ -3,6 +3,7 @@ package testserver
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -20,6 +21,12 @@ const (
 	S3SecretAccessKey = "test-secret"
 )
 
+// hasSocket reports whether a server in another network namespace may use the gRPC port. The two would share their sockets in /tmp.
+func hasSocket(port string) bool {
+	paths, _ := filepath.Glob("/tmp/seaweedfs-*-grpc-" + port + ".sock") // Fails only for a malformed pattern.
+	return len(paths) > 0
+}
+
 // StartS3 runs SeaweedFS, and returns a client once the empty bucket S3Bucket accepts writes.
 func StartS3(t testing.TB) *minio.Client {
 	t.Helper()
@@ -28,6 +35,9 @@ func StartS3(t testing.TB) *minio.Client {
 		"-s3.port.iceberg=0", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"}
 	components := []string{"s3", "master", "volume", "filer"}
 	ports := reservePorts(t, 2*len(components))
+	for hasSocket(ports[3]) {
+		ports = reservePorts(t, len(ports))
+	}
 	for index, component := range components {
 		arguments = append(arguments, "-"+component+".port="+ports[2*index], "-"+component+".port.grpc="+ports[2*index+1])
 		// The server leaves this socket behind, and no flag moves it.
