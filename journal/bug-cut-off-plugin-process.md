@@ -7,7 +7,7 @@
   - An export, or a request for the propagation settings, with a token that was valid since the agent started and no longer is. That includes stock exporters.
     A token that was never valid does not count, or a client without credentials could make every trace `incomplete`.
   - A watermark of a process that does not fit in the table, which now holds 4,096.
-- **Test:** `TestExporterWithARevokedTokenIsAnOngoingLoss`, `TestPluginProcessBeyondTheLimitIsAnOngoingLoss`. Neither was run with a real plug-in.
+- **Test:** `TestExporterWithARevokedTokenIsAnOngoingLoss`, `TestPluginProcessBeyondTheLimitIsAnOngoingLoss`. With the Node.js plug-in and a revoked token, 4 of 4 partial traces were `complete` before and none after. The limit was not tested with real processes.
 - **Cost:** While such an exporter runs, all traces list its host. That loss stays if the token is restored and the backlog arrives. The holder of a revoked token can cause it until the agent restarts.
   An export with a token hashes it twice. Speed was not measured.
 
