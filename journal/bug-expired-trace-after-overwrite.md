@@ -13,7 +13,7 @@
 - **Cause:** Nothing showed that the trace had existed.
 - **Fix:** An evicted stored summary leaves a fingerprint under a derived key, so that it is not taken for a loss. A new pin looks it up, and reports the final release.
 - **Test:** `TestHostRemembersAStoredTraceThatItHasOverwritten`.
-- **Cost:** Stored traces take [a limited share](bug-stored-traces-shorten-history.md) of the set of fingerprints. One more lookup for each new pin, which matched falsely about twice in a million until [A125](bug-false-match-of-stored-fingerprint.md) was fixed. Not measured.
+- **Cost:** Stored traces take [a limited share](bug-stored-traces-shorten-history.md) of the set of fingerprints. One more lookup for each new pin, which matches falsely about twice in a million. Not measured.
 - **Remains:** No host of the new request, and not that of its trigger, remembers the old one. The trace is then judged by its newer spans alone.
 
 **Open.** Other hosts see only the feed. A second lookup for each key on every host would double the false matches that make whole traces `incomplete`, and was not built.

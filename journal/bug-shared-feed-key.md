@@ -8,7 +8,7 @@
   in the second. Only whole IDs tell them apart. They have over three times the bits, so hosts would lose history, which gives far more entries of the same kind.
 - **Test:** `TestOverwriteOfATraceWithTheSameKeyIsNotListed`, an expected failure in test/knownissues. The simulation's oracle accepts exactly this entry (`isKeyCollision`).
   Its 2,000 default seeds had passed by chance, and each change of the schedules made some fail.
-- **Rate:** A host's set keeps only part of each key, so a full one matches about 2 in a million other keys. Storms on the real programs had 0 to 5 whole traces with `history_expired` in 1.3 to 3.7 million, after the
-  [fix of A125](bug-false-match-of-stored-fingerprint.md). That fits this cause, which was not confirmed for those traces. The fingerprints of stored traces count too: an entry has no spare bit that would exclude them from the lookup of a key.
+- **Rate:** A host's set keeps only part of each key, so a full one matches about 2 in a million other keys. Storms on the real programs had 0 to 5 whole traces with `history_expired` in 1.3 to 3.7 million, with the
+  [attempted fix of A125](bug-false-match-of-stored-fingerprint.md). That fits this cause, which was not confirmed for those traces. The fingerprints of stored traces count too: an entry has no spare bit that would exclude them from the lookup of a key.
 
 **Open.** No attempt was built.

@@ -12,8 +12,6 @@ import (
 	"math/bits"
 	"unsafe"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -207,14 +205,8 @@ func (s *OverwrittenSet) Add(key model.FeedKey, fragment Fragment) {
 	*entry = value
 }
 
-// storedKeyMask turns a key into that of the first entry for its stored summaries, so that Find does not take them for a loss.
+// storedKeyMask turns a key into that of the entry for its stored summaries, so that Find does not take them for a loss.
 const storedKeyMask = 0xff
-
-// getStoredKeys returns the keys of the two entries for the stored summaries of a trace. Every new pin looks them up, and a false
-// match makes a whole trace incomplete. The second key is an independent hash of the ID, which squares that probability.
-func getStoredKeys(id model.TraceID) (first, second model.FeedKey) {
-	return id.FeedKey() ^ storedKeyMask, model.FeedKey(xxhash.Sum64(id[:]) >> 24)
-}
 
 // Stored summaries fill at most storedEpochCount epochs in neededHistory, which is the late window before and after a trigger.
 const (
@@ -223,22 +215,16 @@ const (
 )
 
 // AddStored records that the ring is about to evict a summary that a final release has covered. It does nothing while the set
-// fills so fast that its entries would shorten the history of watched traces.
-func (s *OverwrittenSet) AddStored(id model.TraceID, lastArrivedAt summary.Time) {
+// fills so fast that the entry would shorten the history of watched traces.
+func (s *OverwrittenSet) AddStored(key model.FeedKey, lastArrivedAt summary.Time) {
 	if summary.Time(s.header.arrivalBounds[uint8(s.header.epoch-storedEpochCount)]).GetAge(lastArrivedAt) >= neededHistory {
-		first, second := getStoredKeys(id)
-		s.Add(first, Fragment{LastArrivedAt: lastArrivedAt})
-		s.Add(second, Fragment{LastArrivedAt: lastArrivedAt})
+		s.Add(key^storedKeyMask, Fragment{LastArrivedAt: lastArrivedAt})
 	}
 }
 
-// ContainsStored reports whether AddStored has recorded id since GetForgottenTime. Another ID matches with a probability of about 4e-12.
-func (s *OverwrittenSet) ContainsStored(id model.TraceID) bool {
-	first, second := getStoredKeys(id)
-	entry, _ := s.findEntry(first)
-	if entry != nil {
-		entry, _ = s.findEntry(second)
-	}
+// ContainsStored reports whether AddStored has recorded key since GetForgottenTime.
+func (s *OverwrittenSet) ContainsStored(key model.FeedKey) bool {
+	entry, _ := s.findEntry(key ^ storedKeyMask)
 	return entry != nil
 }
 

@@ -139,7 +139,7 @@ func (x *transaction) releaseBlocks(offset uint64) {
 // readRing adds the records that arrived after the cursor, up to about maxBytes, and reports whether more remain.
 func (x *transaction) readRing(source *ring.Ring, maxBytes int, mayMissSummary bool) (isPartial bool) {
 	result := source.ReadTrace(x.traceID, x.cursor, maxBytes, x)
-	if result.Watch != ring.WatchNone || mayMissSummary && source.GetOverwrittenSet().ContainsStored(x.traceID) {
+	if result.Watch != ring.WatchNone || mayMissSummary && source.GetOverwrittenSet().ContainsStored(x.traceID.FeedKey()) {
 		x.flags |= model.ReportPreviouslyStored
 	}
 	if mayMissSummary && x.flags&model.ReportOverwritten == 0 {

@@ -86,7 +86,7 @@ func (r *Ring) evictSummaryFrame() {
 				LastArrivedAt: oldest.lastArrivedAt, IsFirst: oldest.recordCount == oldest.summary.RecordCount, IsStored: oldest.watch == WatchStored,
 			})
 			if oldest.watch == WatchStored {
-				r.overwritten.AddStored(oldest.traceID, oldest.lastArrivedAt)
+				r.overwritten.AddStored(oldest.traceID.FeedKey(), oldest.lastArrivedAt)
 			}
 			r.prefetchNextEvictions()
 		}
