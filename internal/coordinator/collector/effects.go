@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
@@ -54,6 +55,12 @@ func (l *eventLoop) StoreRevision(revision *model.Revision, triggerIndex uint64)
 		l.options.Metrics.confirmedLoss.Inc()
 	}
 	l.segments.addRevision(l.ctx, revision, triggerIndex)
+}
+
+func (l *eventLoop) DiscardTrace(id model.TraceID, triggerIndex uint64) {
+	l.options.proposer.queueCommand(&shard.Command{Completions: []shard.Completion{{TraceID: id, TriggerIndex: triggerIndex}}}, func(uint64) {
+		l.inbox.addAction(func(loop *eventLoop) { loop.engine.HandleCommitted(loop.now, id) })
+	})
 }
 
 func (l *eventLoop) Reopen(id model.TraceID, host string) {

@@ -18,6 +18,8 @@ type Effects interface {
 	// StoreRevision is retried until it ends in one call of Engine.HandleCommitted. A finished revision ends the
 	// pending trigger if triggerIndex is still the index of the trace's latest trigger. The Blocks stay valid.
 	StoreRevision(revision *model.Revision, triggerIndex uint64)
+	// DiscardTrace is StoreRevision for a finished trace that gets no revision.
+	DiscardTrace(id model.TraceID, triggerIndex uint64)
 	// AcceptTrigger answers a trigger whose spans are stored. It is called at most once for each requester.
 	AcceptTrigger(requester Requester)
 	// AbandonTrigger replaces AcceptTrigger if a host has not delivered its spans within MaxAcceptanceDelay.

@@ -388,6 +388,14 @@ func (c *simulatedCluster) StoreRevision(revision *model.Revision, triggerIndex 
 	})
 }
 
+func (c *simulatedCluster) DiscardTrace(id model.TraceID, triggerIndex uint64) {
+	c.scheduleOnLeader(c.now+c.commitDelay+c.drawDuration(c.maxDelay), c.term, func() {
+		c.logEvent("trace %d: discarded", id[15])
+		c.applyCommand(shard.Command{Completions: []shard.Completion{{TraceID: id, TriggerIndex: triggerIndex}}})
+		c.engine.HandleCommitted(c.now, id)
+	})
+}
+
 func (c *simulatedCluster) Reopen(id model.TraceID, host string) {
 	c.scheduleInTerm(func() {
 		c.logEvent("trace %d: reopened by %q", id[15], host)
