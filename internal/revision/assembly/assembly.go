@@ -71,8 +71,8 @@ func (a *Assembler) Reset() {
 }
 
 func (a *Assembler) buildTrace(ctx context.Context, id model.TraceID, stored model.StoredTrace, maxCacheBytes int) (*client.Trace, error) {
-	if len(stored.Pending) == 0 && len(stored.Revisions) == 0 {
-		return nil, nil
+	if len(stored.Revisions) == 0 && !slices.ContainsFunc(stored.Pending, func(trigger model.Trigger) bool { return trigger.Name != "" }) {
+		return nil, nil // A nameless trigger can outlast the trace that it was to reopen.
 	}
 	a.Reset()
 	var warnings []client.Warning
