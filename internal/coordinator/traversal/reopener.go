@@ -19,6 +19,8 @@ const (
 	reopenTickStep = 10 * time.Millisecond
 	// maxExpiredMatchChecks limits the queue for matches of unknown keys, most of which are false.
 	maxExpiredMatchChecks = 8192
+	// Their loads start only while at most one in expiredMatchLoadShare of the permitted loads is in flight.
+	expiredMatchLoadShare = 2
 )
 
 // reopener handles messages about traces that are not being collected. It compares them with the stored revision, and
@@ -27,6 +29,8 @@ type reopener struct {
 	*environment
 	checks map[model.TraceID]*pendingCheck
 	queue  []model.TraceID // Checks whose load has not started.
+	// expiredMatchQueue has the checks that began with a match of an unknown key. They wait until queue is empty.
+	expiredMatchQueue []model.TraceID
 
 	loadingCount int
 	activeCount  int // Reopened traces that are not parked.
@@ -37,6 +41,7 @@ type pendingCheck struct {
 	pins         []reportedPin
 	needsRecheck bool
 	isLoading    bool
+	isQueued     bool // It has been added to reopener.queue.
 }
 
 // reportedPin describes a host's pin. For a feed match, release.PinID is zero and the content is unknown.
@@ -75,23 +80,26 @@ func (r *reopener) getCheck(id model.TraceID) *pendingCheck {
 	pending := r.checks[id]
 	if pending == nil {
 		pending = new(pendingCheck)
-		r.checks[id], r.queue = pending, append(r.queue, id)
+		r.checks[id] = pending
+	}
+	if !pending.isQueued {
+		pending.isQueued, r.queue = true, append(r.queue, id)
 	}
 	return pending
 }
 
 func (r *reopener) addPin(pin reportedPin) {
-	if pin.isMatch() && !r.tracker.IsTriggered(pin.release.TraceID) {
-		if !r.tracker.MayHaveExpiredMatch(pin.host) {
-			r.effects.SendRelease(pin.host, new(pin.release))
-			return
-		}
-		if len(r.checks) >= maxExpiredMatchChecks {
-			return // The host lists the trace again.
-		}
+	switch id := pin.release.TraceID; {
+	case !pin.isMatch() || r.tracker.IsTriggered(id):
+		pending := r.getCheck(id)
+		pending.pins = replacePin(pending.pins, pin)
+	case !r.tracker.MayHaveExpiredMatch(pin.host):
+		r.effects.SendRelease(pin.host, new(pin.release))
+	case r.checks[id] != nil:
+		r.checks[id].pins = replacePin(r.checks[id].pins, pin)
+	case len(r.expiredMatchQueue) < maxExpiredMatchChecks: // Otherwise the host lists the trace again.
+		r.checks[id], r.expiredMatchQueue = &pendingCheck{pins: []reportedPin{pin}}, append(r.expiredMatchQueue, id)
 	}
-	pending := r.getCheck(pin.release.TraceID)
-	pending.pins = replacePin(pending.pins, pin)
 }
 
 // removeCheck returns the pins of the removed check.
@@ -107,12 +115,17 @@ func (r *reopener) removeCheck(id model.TraceID) []reportedPin {
 
 func (r *reopener) startLoads() {
 	divisor := 1 + int(r.tracker.Tick/reopenTickStep)
-	for count := len(r.queue); count > 0 && r.loadingCount < maxCheckLoads/divisor && r.activeCount < maxReopenedTraces/divisor; count-- {
-		id := popFront(&r.queue)
+	r.startQueuedLoads(&r.queue, maxCheckLoads/divisor, maxReopenedTraces/divisor)
+	r.startQueuedLoads(&r.expiredMatchQueue, maxCheckLoads/divisor/expiredMatchLoadShare, maxReopenedTraces/divisor)
+}
+
+func (r *reopener) startQueuedLoads(queue *[]model.TraceID, maxLoadingCount, maxActiveCount int) {
+	for count := len(*queue); count > 0 && r.loadingCount < maxLoadingCount && r.activeCount < maxActiveCount; count-- {
+		id := popFront(queue)
 		switch pending := r.checks[id]; {
 		case pending == nil || pending.isLoading:
 		case r.traces[id] != nil: // Its finished revision is not committed yet.
-			r.queue = append(r.queue, id)
+			*queue = append(*queue, id)
 		default:
 			setCounted(&pending.isLoading, true, &r.loadingCount)
 			r.effects.LoadRevisions(Load{TraceID: id, check: pending})
