@@ -15,7 +15,9 @@ func (f *finder) applyReport(t *trace, received receipt, report *model.Report) (
 	if incarnation == m.incarnation && report.PinID < m.pinID {
 		return false // A delayed answer to a fetch.
 	}
-	isRecovered := (isNewPin || report.Version >= m.version) && t.evidence.ClearPinCapacity(index, incarnation, report)
+	t.recordOmission(index, report)
+	isRecovered := (isNewPin || report.Version >= m.version) &&
+		t.evidence.ClearPinCapacity(index, incarnation, report, t.deliveredCounts[t.evidence.Parts[index].Key])
 	if isNewPin {
 		f.replacePin(t, index, incarnation, report)
 	}
