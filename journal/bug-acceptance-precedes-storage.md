@@ -8,5 +8,5 @@ A model that tested the real programs and wrote none of the code found it.
 - **Test:** acceptance_test.go in `traversal`. The oracle of `TestSimulation` has lost both exemptions.
 - **Cost:** One lagging host delays every 202 by its lag, and a dead one by up to 5 s. Spans that wait for memory for 10 s give 503. In one run each, the median of the shards' p99 stayed at 203 ms in smoke.yaml, and rose from 0.5 s to 2 s in smoke-faults.yaml. A storm was not measured.
 
-**Seen once since, and not reproduced.** In recorded histories of 10,664 accepted traces, one 202 preceded the storage of a span by 0.3 s. Its host had just resumed from a pause
-of 6 s, during a coordinator's partition. 777 requests after pauses alone did not repeat it. No fix was attempted, and it has no expected failure.
+**Seen once since.** In recorded histories of 10,664 accepted traces, one 202 preceded the storage of a span by 0.3 s. Its host had just resumed from a pause
+of 6 s, during a coordinator's partition. 777 requests after pauses alone did not repeat it. A pause with a failed path does, as [D251](bug-acceptance-skips-resumed-host.md).

@@ -1,0 +1,10 @@
+# A252: a whole trace has a confirmed `pin_capacity`
+
+- **Found by:** A model that tested the core and wrote none of the code.
+- **Symptom:** An agent with `--spill-size 0` got more late spans in an outage than it could pin. The ring kept them and they were stored later, but 334 of 1,393 whole traces still listed the loss.
+- **Cause:** Only a pin with every span of the host cleared the entry. The new pin lacked the first span, which had been stored and had left the ring.
+- **Fix:** The leader keeps the count of spans that the host had delivered before the omission, or reads it from the last revision without the entry. A pin that holds all later spans clears the entry.
+  The script then found no such trace in three runs.
+- **Test:** `TestPinCapacityIsClearedOnlyIfEachEvictedSpanWasDelivered`.
+- **Cost:** A load decodes earlier manifests of a trace that has the entry. One more pointer for each trace.
+- **Limit:** By reading, the entry stays if the host's summary was replaced, because the counts of two summaries prove nothing. The run that was traced had no such case in its sample.
