@@ -3,11 +3,12 @@
 The main job is a storm of 60,000 triggers/s for 60 s on 4,000 hosts. **It was not run at full size:** no cluster was available, so agents, 3 coordinators and the
 generator shared one dedicated 32-core AMD EPYC virtual machine with 128 GiB. That machine sustains the full rate on **500 hosts** with the small traces of
 `production.yaml` (6 hosts, 1.7 KB), and **a third of the rate on 400 hosts** with those of `fleet-production.yaml` (22 hosts, 9 KB).
-The code is that of `ce485041`, with 12 shards, default settings, no TLS and coordinator data on **tmpfs**.
+The code is that of `ce485041`, or of `ec3bed32` where marked †, with 12 shards, default settings, no TLS and coordinator data on **tmpfs**.
+The machine is near its capacity there: only two of six such runs met the target of 99.9% complete, and the others lost over 2 cores to the hypervisor.
 
 ## The table
 
-Each column is one valid run with no violation. The first is the one of [five](#repeatability) in which the hypervisor took the least CPU time. Times in seconds start at the end of the ramp.
+Each column is one valid run with no violation. The first is the one of [six](#repeatability) in which the hypervisor took the least CPU time. Times in seconds start at the end of the ramp.
 
 | | `production.yaml`, 500 hosts, 60,000/s | `fleet-production.yaml`, 400 hosts, 20,000/s |
 |---|---|---|
@@ -48,7 +49,7 @@ With three coordinators, p90 is the last. No phase has a long tail: from 90% to 
 | Wait | Evidence, from storms of 12 s on 500 hosts |
 |---|---|
 | Status: `export_wait` (6 s), because a fifth of the services use stock SDKs | With only the Go library and no messages, the median status takes 311 ms, against 6,510. |
-| Storage: the leader holds spans for 16 ticks after the hosts' answers (`statusTickCount`), to save a revision | Acceptance takes 621 ms at 4,000/s, with 18 idle cores, and 1,128 ms at 60,000/s. A segment's write takes 2 and 17 ms of that. With only the Go library it takes 470 ms. |
+| Storage: every host's answer to the feed, then a hold of 16 ticks (`statusTickCount`) that is meant to save a revision | Acceptance takes 621 ms at 4,000/s, with 18 idle cores, and 1,128 ms at 60,000/s. A segment's write takes 2 and 17 ms of that. With only the Go library it takes 470 ms. A trial build† with 2 ticks took 815 ms against 1,163, on 5.4 cores of coordinators against 5.5. The rest was not split further. |
 | Pin: the exporters' batches of 200 ms, the tick, and a processor | With only the Go library the last pin takes 93 ms, against 188. 77 agent threads are runnable on average while 9 cores are idle, so agents wake in bursts, as the feed's common tick implies. |
 
 ## Why the last ones were last
@@ -56,7 +57,8 @@ With three coordinators, p90 is the last. No phase has a long tail: from 90% to 
 - **Nodes: the schedule.** The last status belongs to a request that was due at 61.45 s, and in the second column at 61.91 s. No host is slow: mean pin latency by host is 220 / 226 / 232 ms (p50 / p90 / max).
 - **Requests, second column: more work, and waiting for the request itself.** The slowest 1% to be accepted have 65 hosts against a mean of 22, and ran 0.46 s past their trigger against 0.09. No second holds over 5% of them.
 - **Requests, first column: a period of backlog.** The slowest 1% to be accepted have nearly the usual size (7.6 hosts against 6.1), and 73% of them were due in three seconds between 54 and 58 s.
-  Four of the five runs, and one on 750 hosts with no stolen time, have that peak between 49 and 58 s. Its cause was not isolated.
+  Four of the six runs, and one on 750 hosts with no stolen time, have that peak between 49 and 58 s. **Its cause was not isolated.**
+  In the run† that looked for it, the machine's load rose from 22 to 24 cores after 50 s, while the coordinators' CPU and profiles did not change. That run's own peak, at 3 to 6 s, was just before the hypervisor took 6 cores.
 
 ## The limit
 
@@ -73,31 +75,45 @@ It omits OTLP's transport, the feed and erasure coding, so it is low. On 32 core
 
 ## Repeatability
 
-The first column's five runs, by stolen time. All accepted traces were whole. One or two in each run were `incomplete`, with `history_expired`.
+The first column's six runs, by stolen time. All accepted traces were whole. One or two in each run were `incomplete` (`history_expired`), and five in the second column.
+The measured commits had a fix of [A125](bug-false-match-of-stored-fingerprint.md) (`4fbdbc75`) that was reverted afterwards, so later commits may have more.
 
-| Stolen cores | 0.7 | 1.2 | 2.3 | 2.8 | 3.7 |
-|---|---|---|---|---|---|
-| Refused, % | 0.09 | 0.08 | 5.1 | 3.9 | 12.2 |
-| Accepted, p50 / p99 ms | 1,187 / 2,942 | 1,221 / 1,703 | 1,361 / 4,525 | 1,453 / 4,027 | 1,485 / 5,376 |
-| Last status, s | 67.87 | 67.77 | 67.84 | 67.82 | 68.77 |
+| Stolen cores | 0.7 | 1.2 | 2.3 | 2.8 | 2.9† | 3.7 |
+|---|---|---|---|---|---|---|
+| Refused, % | 0.09 | 0.08 | 5.1 | 3.9 | 1.3 | 12.2 |
+| Accepted, p50 / p99 ms | 1,187 / 2,942 | 1,221 / 1,703 | 1,361 / 4,525 | 1,453 / 4,027 | 1,440 / 3,198 | 1,485 / 5,376 |
+| Last status, s | 67.87 | 67.77 | 67.84 | 67.82 | 67.79 | 68.77 |
 
 ## Limits
 
-Each row is one run, valid and with no violation unless it says otherwise. The storm lasted 12 s unless it says 60 s.
+Each row is one run, valid and with no violation unless it says otherwise. The storm lasted 12 s unless it says 60 s. Rates are of complete traces. No run had a `complete` trace that lacked a span.
 
 | Push | Result | How it breaks |
 |---|---|---|
 | 750 hosts, 60 s | 2.3% refused | Agents take 15.3 cores. Another run, with 11.6 cores stolen, was invalid and refused 97%. |
 | 1,000 hosts, 32 MB buffers | 42,100/s of 60,000 | Agents take 16.8 cores, and 125 of their threads wait. Admission refuses for the backlog of traces. |
-| 2,000 hosts, 16 MB buffers | **Invalid:** 11% of triggers were late | 563 agent threads wait, and coordinators get 1 core. 99% were refused, and none of the 8,740 others finished in a drain of 10 s. |
+| 2,000 hosts, 16 MB buffers | **Invalid:** 11% of triggers were late | 563 agent threads wait, and coordinators get 1 core. 99% were refused, and none of the 8,740 others finished in a drain of 10 s. The machine has 20,000 threads, so 4,000 agents would exceed its 32,768 process IDs. |
+| The same†, drain of 45 s | 1,100/s; **11,210 `unfinished` violations** | Valid, but 93% are refused. A fifth of the accepted traces have no status 45 s after the storm, while background traffic continues. Whether they finish later was not measured. |
 | 150,000/s on 128 hosts | 121,000/s | Backlog of traces, with 3.8 idle cores. History falls to 1.5 s. |
 | `fleet-production.yaml`, 400 hosts, 30,000/s; 60,000/s | 26,400/s; 16,100/s | Goodput falls past its peak as ingest takes the processors. At 60,000/s, 177 accepted traces lack spans, with 1.5 s of history. |
 | The same on 1,000 hosts, 30,000/s | 7,900/s | 1,161 accepted traces lack spans, with 1.3 s of history. |
 | All nodes' data on one virtual **disk**, 60 s, drain of 50 s | 40,300/s; **371 `late_finish` violations** | Raft writes average 15 ms and segment writes 110 ms. Leaders transfer 9 times, 19% are refused, and 501,035 traces list an `unreachable` host although none failed. One sample finished after 49 s. How long shards could not commit was not measured. An earlier run, with 3 cores stolen, left 223,068 unfinished after a drain of 14 s. |
+| Hot host†: `single-hot-host.yaml`, 120,000/s | 47,200/s | **One agent binds, at 1.0 core, while 21 are idle.** 51% are refused for its lag. It drops spans, so 19% of the accepted traces are `incomplete`, nearly all of them whole. |
+| Wide fan-out†: `wide-fanout.yaml`, 4,000/s of 300 hosts | 724,000 host pins/s | 33% are refused, for the backlog of traces. Acceptance p99 is 5.4 s, and 255 accepted traces lack spans, with 1.6 s of history. |
+| Large spans†: `large-spans.yaml`, 4,000/s of `large` | 21% complete; 232 MB/s | Hosts drop spans, and about 8,900 accepted traces lack some. Coordinators spend 54% of 9 cores in the kernel's sockets and files. |
+| 100 KB traces†: `full-size-traces.yaml`, 40,000/s | **Invalid:** 96% of spans were late | The generator takes 11 cores and agents 15, for up to 4 GB/s of ingest. |
 
 ## What stands in the way of twice the limit
 
-Agents: they take 12.6 of the 18.5 cores, and 7.7 at only 4,000 triggers/s. That alone is over twice the limit.
+Twice the limit is 6.4 cores in the first column.
+
+1. **The agents' cost per host.** They take 12.6 cores, and 7.7 at only 4,000 triggers/s, where a fifth of their time is in the scheduler. Each further host adds about 0.01 core (500 to 750 hosts).
+   Every host checks every trigger: in profiles† of 39 ordinary agents, the feed had 28% of the samples and OTLP 12%, while 27% was the profiler's own start. The limit omits both,
+   and [verifying every host](../docs/architecture.md#status) requires the feed.
+2. **Coordinators take 98 µs per trace,** which alone is 1.8 times the limit. On a mixed fleet they write two revisions per trace (120,000/s†), because the status comes 5 s after the spans.
+3. **Latency is set by coordination.** The status cannot precede `export_wait` while any service uses a stock SDK. The hold of 16 ticks is the one cheap candidate: on this fleet it cost 0.35 s and saved no
+   measurable CPU, in one pair of runs. It was not tried on a Go fleet or in overload, for which it exists.
+4. **Overload costs more than the excess.** Past the peak, goodput falls, and hosts with under 2 s of history lose spans of accepted traces. A hot host is bound at one core.
 
 **Not measured:** 4,000 hosts, a real network, TLS, a disk for each coordinator, and failures. [Fleet measurements](../docs/fleet.md) have older runs on 4,000 agents.
 
@@ -114,7 +130,7 @@ bin/timebench scenarios/production.yaml --perf --execution-trace trace.out \
 go tool trace -pprof=sync trace.out > sync.pprof && go tool pprof -top -focus 'eventLoop..run$' sync.pprof   # and -pprof=sched
 ```
 
-The second column has `fleet-production.yaml`, 400 hosts, 60 services, a wrap of 62 s, a duration and end of 66 s, and a rate of 18000.
+The second column has `fleet-production.yaml`, 400 hosts, 60 services, a wrap of 62 s, a duration and end of 66 s, and a rate of 18000. The last rows of [Limits](#limits) have `warmup_s=3`, `duration_s=12` and `drain_s=40`.
 Running and waiting for a processor are from each thread's `schedstat`; the rest of an agent's time is the remainder, and a lower bound. The split of running time is from 10 s of
 `perf record`, by kernel stack: "sending" includes receiving, and encoding counts as computing. Event loops are from 2 s of one coordinator's execution trace.
 Pins are polled every 250 ms after the storm, and their mean life is their count over their rate. Latencies cover accepted requests and include the generator's tick.
