@@ -40,6 +40,10 @@ func (r *replica) searchTraces(ctx context.Context, query model.Query) ([]model.
 // pendingTraces implements store.PendingTraces.
 type pendingTraces struct{ *shard.State }
 
+func (p pendingTraces) MayTriggersCause(id model.TraceID, status model.Status) bool {
+	return assembly.MayTriggersCause(p.GetTriggers(id), status)
+}
+
 func (p pendingTraces) GetStatus(revisions []model.Revision) model.Status {
 	header := &revisions[len(revisions)-1].Header
 	triggers := p.GetTriggers(header.TraceID)

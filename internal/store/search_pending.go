@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
 // PendingTraces gives a search the status of a read. That differs from the status in the index only for a trace that has both
@@ -13,6 +15,8 @@ import (
 type PendingTraces interface {
 	// IteratePendingHistories yields batches that suit one task each.
 	IteratePendingHistories(yield func([]model.PendingHistory) bool)
+	// MayTriggersCause reports whether the pending triggers of a trace can give it status, whatever its revisions say.
+	MayTriggersCause(id model.TraceID, status model.Status) bool
 	// GetStatus takes the revisions of one trace, of which there is at least one.
 	GetStatus(revisions []model.Revision) model.Status
 }
@@ -27,7 +31,9 @@ func (s *searcher) searchPending(ctx context.Context) error {
 		var ids []model.TraceID
 		var pages [][]index.Location
 		err := s.limits.RunTask(ctx, func() (err error) {
-			ids, pages, err = s.selectFinished(histories)
+			if ids, pages, err = s.selectFinished(histories); err == nil {
+				ids, pages, err = s.selectPossibleMatches(ids, pages)
+			}
 			return err
 		})
 		for start := 0; err == nil && start < len(ids); start += candidatesPerTask {
@@ -54,6 +60,48 @@ func (s *searcher) selectFinished(histories []model.PendingHistory) (ids []model
 		}
 	}
 	return ids, pages, err
+}
+
+// selectPossibleMatches uses only the index, because nearly every trace may be pending for a late span and its pages may be remote.
+// Without a trigger that causes it, the status differs from that of the last page only if an incomplete one holds over a collecting one.
+func (s *searcher) selectPossibleMatches(ids []model.TraceID, pages [][]index.Location) (selectedIDs []model.TraceID, selectedPages [][]index.Location, err error) {
+	var statuses map[int64]model.Status
+	if s.query.Status == model.StatusIncomplete {
+		statuses, err = s.findPageStatuses(pages, model.StatusCollecting, model.StatusIncomplete)
+	}
+	isIncomplete := func(page index.Location) bool { return statuses[page.Position] == model.StatusIncomplete }
+	for rank, locations := range pages {
+		mayHoldStatus := statuses[locations[len(locations)-1].Position] == model.StatusCollecting && slices.ContainsFunc(locations, isIncomplete)
+		if mayHoldStatus || s.pending.MayTriggersCause(ids[rank], s.query.Status) {
+			selectedIDs, selectedPages = append(selectedIDs, ids[rank]), append(selectedPages, locations)
+		}
+	}
+	return selectedIDs, selectedPages, err
+}
+
+// findPageStatuses returns the status of each of pages by its position, or zero if that is none of expected.
+func (s *searcher) findPageStatuses(pages [][]index.Location, expected ...model.Status) (map[int64]model.Status, error) {
+	statuses, packs := map[int64]model.Status{}, map[catalog.PackID]catalog.Pack{}
+	for _, page := range slices.Concat(pages...) {
+		pack, _ := s.reader.state.FindPackAt(page.Position)
+		statuses[page.Position], packs[pack.ID] = 0, pack
+	}
+	for _, pack := range packs {
+		for _, status := range expected {
+			err := s.shard.index.ReadTable(s.reader.state, pack, func(reader *table.Reader) error {
+				return reader.ForEachMatch(&model.Query{Status: status}, func(row table.Row, _ model.Cursor) {
+					position := pack.Position + int64(row.PageOffset)
+					if _, isListed := statuses[position]; isListed {
+						statuses[position] = status
+					}
+				})
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return statuses, nil
 }
 
 // addPendingTraces adds those traces that match. pages is parallel to ids.

@@ -15,10 +15,16 @@ type fixedPendingTraces struct {
 	histories []model.PendingHistory
 	statuses  map[model.TraceID]model.Status
 	readCount int
+	// hasOnlyLateSpans says that no pending trigger has a name.
+	hasOnlyLateSpans bool
 }
 
 func (p *fixedPendingTraces) IteratePendingHistories(yield func([]model.PendingHistory) bool) {
 	slices.Chunk(p.histories, 70)(yield)
+}
+
+func (p *fixedPendingTraces) MayTriggersCause(model.TraceID, model.Status) bool {
+	return !p.hasOnlyLateSpans
 }
 
 func (p *fixedPendingTraces) GetStatus(revisions []model.Revision) model.Status {
@@ -87,4 +93,28 @@ func TestSearchReadsNoPendingTraceInItsFirstRound(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, results)
 	require.Zero(t, pending.readCount)
+}
+
+func TestSearchReadsOnlyThoseTracesWithLateSpansWhoseStatusMayHold(t *testing.T) {
+	cluster, generator := startCluster(t, Config{}, useSmallLimits), newTraceGenerator(10)
+	stored, shard := generator.generateTraces(40), cluster.getLeaderShard()
+	for index := range stored {
+		stored[index].Header.Status = model.StatusComplete
+	}
+	stored[0].Header.Status = model.StatusIncomplete
+	cluster.storeSegments(10, stored...)
+	streamingID := stored[0].Header.TraceID
+	pending := &fixedPendingTraces{statuses: map[model.TraceID]model.Status{streamingID: model.StatusIncomplete}, hasOnlyLateSpans: true}
+	for index := range stored {
+		pending.histories = append(pending.histories, model.PendingHistory{TraceID: stored[index].Header.TraceID, FinishedBefore: shard.GetEndPosition()})
+	}
+	for _, revision := range stored[:20] {
+		next := generator.generateNextRevision(revision.Header)
+		next.Header.Status = model.StatusCollecting
+		cluster.storeSegments(1, next)
+	}
+	results, err := shard.SearchWithin(t.Context(), model.Query{Status: model.StatusIncomplete}, nil, pending)
+	require.NoError(t, err)
+	require.Equal(t, []string{streamingID.String() + " incomplete"}, describeStatuses(results))
+	require.Equal(t, 1, pending.readCount)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // The index has the status complete throughout. A read has collecting, and incomplete from 40 s on.
@@ -22,7 +23,8 @@ func TestSearchHasTheStatusOfAContinuouslyTriggeredTrace(t *testing.T) {
 		return trace
 	}
 	comparedCounts := map[string]int{}
-	for startTime := time.Now(); time.Since(startTime) < 45*time.Second; time.Sleep(250 * time.Millisecond) {
+	for startTime := time.Now(); comparedCounts[client.StatusCollecting] == 0 || comparedCounts[client.StatusIncomplete] == 0; time.Sleep(250 * time.Millisecond) {
+		require.Less(t, time.Since(startTime), 3*testutil.Timeout, "comparisons by status: %v", comparedCounts)
 		triggerTrace(t, cluster.Agents[0], id, "test")
 		before, listed := readTrace(), map[string]string{}
 		for _, status := range []string{"", client.StatusCollecting, client.StatusComplete, client.StatusIncomplete} {
@@ -37,5 +39,4 @@ func TestSearchHasTheStatusOfAContinuouslyTriggeredTrace(t *testing.T) {
 			comparedCounts[before.Status]++
 		}
 	}
-	t.Logf("comparisons by status: %v", comparedCounts)
 }

@@ -277,7 +277,7 @@ func (b *Buffer) pinMatches(header *model.FeedHeader, send func(*model.Report)) 
 // MayBeTriggered implements pin.InputInfo.
 func (b *Buffer) MayBeTriggered(id model.TraceID) bool { return b.triggers.MayContain(id.FeedKey()) }
 
-// HasRecentKey implements pin.InputInfo. The key cache is empty after a crash, and shorter than the late window.
+// HasRecentKey implements pin.InputInfo. The key cache can be shorter than the late window.
 func (b *Buffer) HasRecentKey(id model.TraceID) bool {
 	return b.feed.keyCache.ContainsKey(id.FeedKey()) || b.triggers.HasReliableMatch(id.FeedKey())
 }

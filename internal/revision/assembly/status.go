@@ -78,6 +78,13 @@ func describeTrace(latest *manifest.Manifest, stored *model.StoredTrace) (*clien
 	return trace, err
 }
 
+// MayTriggersCause reports whether pending can give status, which is not complete, to a trace whose latest revision has another.
+func MayTriggersCause(pending []model.Trigger, status model.Status) bool {
+	return slices.ContainsFunc(pending, func(trigger model.Trigger) bool {
+		return trigger.Name != "" && (status == model.StatusCollecting || time.Since(time.UnixMicro(trigger.AcceptedAtUnixMicro)) >= maxStatusDelay)
+	})
+}
+
 // GetStatus returns the status that a read of stored has. Its revisions need no span data.
 func GetStatus(stored model.StoredTrace) (model.Status, error) {
 	trace, err := new(Assembler).mergeRevisions(stored)
