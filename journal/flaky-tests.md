@@ -26,11 +26,26 @@ It took 4.2 s with one processor, 10.5 s with 8, and 16 s with 32 on 8 shared co
 | `TestLargeChunkedGzipBatchesSucceedAfterRetryableRefusals` | [Starvation in the receiver](agent-memory.md#no-hold-and-wait) | In the product |
 | `PurgeRemovesEveryCopy` | A purge gave a replica the 1 s of a periodic poll, and then finished without it. | It waits 10 s. |
 | Any test of `membership` | `init` asked each node once, with the 3 s of a call that is repeated. | It waits 15 s. |
+| `TestBackupKeepsLostSpansAndRestoreRepairsThem` | [A leader change made a rebuild forget a loss](bug-interrupted-rebuild-forgets-loss.md) | In the product |
+| `TestInterruptedRestoreIsIncompleteUntilItIsRepeated` | [A restore that took over a minute repeated its export](bug-delayed-restore-repeats-export.md) | In the product |
+| `TestPurgeKeepsTheParityOfStoredTraces` | `waitForConnections` could count a restarted node under its previous address, and the next poll made it unwritable. | It updates the members first. The test requires the exact count of fragments again. |
+| `testRepeatedTrigger`, `TestNothingVanishesPastACap` | A read at 40 s reports a later trigger that is still in its export wait (H12). | They skip a read only from 39.5 s on, and only if that is its one entry. |
+| `testLaggingPlugin` | The mock plug-in sent one watermark, so it counted as killed if the trigger took 4 s. | It repeats the watermark, as a running plug-in does. |
+
+These failed only with a load average above 200 on 32 cores, and are unchanged:
+
+| Test | Cause |
+|---|---|
+| `TestAddRemoveAndReplaceNodes` | It expects the preferred leader. A node whose mean log write takes 100 ms yields to a faster one, and an idle group never updates that mean. |
+| `TestSimulatorCompletesSmoke`, `TestCertificatesRotateUnderLoad` | The cluster refused triggers or answered 503. |
+
+The S3 test server names its sockets in `/tmp` by port, so runs in different network namespaces of one machine can remove each other's sockets.
 
 ## Searching for more
 
-| Method, on 8 oversubscribed cores | Found |
+| Method, on 8 to 12 oversubscribed cores | Found |
 |---|---|
 | Every package at least once with the race detector, most twice or more | `TestSimulatorChecksAndSamplesDuringASoak` had 25 of 400 triggers refused with under 2 cores to itself. That is correct under overload, so the smoke scenarios still need their 2 cores. |
 | 30 packages that use real time, paused at random for up to 1.1 s | Nothing |
 | 88 packages without the race detector, repeated for 10 s each | An integer overflow in a new change to `memlimit`. The detector's own memory had hidden it. |
+| The store, `test/e2e`, `test/promises` and most other packages, with random pauses of up to 0.6 s before calls of `require`, on a shared machine | `TestAddRemoveAndReplaceNodes`, and no further race |
