@@ -78,6 +78,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 		node.export, err = export.New(config.Export, logger, registry)
 	}
 	if err == nil {
+		config.Membership.GetUsedStoreLocation = node.store.GetUsedLocation
 		node.cluster, err = membership.Open(config.Membership, network, peerMux, replicaHost{node}, logger, registry)
 	}
 	if err != nil {

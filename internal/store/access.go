@@ -59,10 +59,15 @@ func (node *Node) recordLocation() error {
 	return durable.WriteFile(node.locationPath, []byte(node.config.FormatLocation()))
 }
 
+// GetUsedLocation returns the result of Config.FormatLocation from the node's first use of a bucket, or is empty before it.
+func (node *Node) GetUsedLocation() string {
+	recorded, _ := os.ReadFile(node.locationPath)
+	return string(recorded)
+}
+
 // checkLocationUnchanged fails if the node has used another bucket or prefix. No other node could read what it would store.
 func (node *Node) checkLocationUnchanged() error {
-	recorded, _ := os.ReadFile(node.locationPath) // It is absent until the node has used a bucket.
-	if configured := node.config.FormatLocation(); len(recorded) > 0 && string(recorded) != configured {
+	if recorded, configured := node.GetUsedLocation(), node.config.FormatLocation(); recorded != "" && recorded != configured {
 		return fmt.Errorf("the flags are %s, but this coordinator has used %s: correct them or, if you have moved all objects, delete %s",
 			configured, recorded, node.locationPath)
 	}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -24,6 +25,8 @@ type nodeIdentity struct {
 	ClusterID     string        `json:"cluster_id"` // Empty if the node knows no cluster.
 	Build         version.Build `json:"build"`
 	StoreLocation string        `json:"store_location,omitempty"` // Empty for an earlier release.
+	// UsedStoreLocation is the result of Config.GetUsedStoreLocation.
+	UsedStoreLocation string `json:"used_store_location,omitempty"`
 }
 
 // checkStoreLocation fails for a node that could not read what this one stores.
@@ -35,16 +38,42 @@ func (c *Cluster) checkStoreLocation(identity *nodeIdentity) error {
 	return nil
 }
 
+// checkMemberStoreLocation fails if the member at address is silent, or has stored its data in another location than this node would.
+func (c *Cluster) checkMemberStoreLocation(ctx context.Context, address string) error {
+	identity, err := callNode[nodeIdentity](ctx, requestTimeout, c, address, identityPath, struct{}{})
+	if location := cmp.Or(identity.UsedStoreLocation, identity.StoreLocation); err == nil && location != "" && location != c.config.StoreLocation {
+		mismatch := fmt.Errorf("%w: the flags are %s, but coordinator %s uses %s", ErrUnavailable, c.config.StoreLocation, identity.Node.Name, location)
+		if c.storeMismatch.Swap(&mismatch) == nil {
+			c.logger.Error("refused the cluster state", "error", mismatch)
+		}
+		return mismatch
+	}
+	return err
+}
+
 func (c *Cluster) serveIdentity(context.Context, struct{}) (nodeIdentity, error) {
 	identity := nodeIdentity{Node: c.GetSelf(), Build: c.GetBuild(), StoreLocation: c.config.StoreLocation}
+	if c.config.GetUsedStoreLocation != nil {
+		identity.UsedStoreLocation = c.config.GetUsedStoreLocation()
+	}
 	if topology := c.GetTopology(); topology != nil {
 		identity.ClusterID = topology.ClusterID
 	}
 	return identity, nil
 }
 
+type installRequest struct {
+	clusterState
+	// IsUpdate means that the sender has not compared the store locations, so a node without a state must poll for it.
+	IsUpdate bool `json:"is_update,omitempty"`
+}
+
 // serveInstall gives the node a cluster state, unless it belongs to another cluster.
-func (c *Cluster) serveInstall(_ context.Context, state clusterState) (struct{}, error) {
+func (c *Cluster) serveInstall(_ context.Context, request installRequest) (struct{}, error) {
+	state := request.clusterState
+	if request.IsUpdate && c.GetTopology() == nil {
+		return struct{}{}, errNotInitialized
+	}
 	if state.Topology == nil || state.Version == 0 {
 		return struct{}{}, fmt.Errorf("%w: state has no topology or version", ErrInvalidRequest)
 	}

@@ -190,7 +190,12 @@ func (c *Cluster) refreshState(ctx context.Context, addresses []string) {
 	if err != nil {
 		c.logger.Debug("poll cluster state", "error", err)
 	}
+	hasSameStore := func(address string) bool { return c.checkMemberStoreLocation(ctx, address) == nil }
 	for _, delta := range deltas {
+		// A member with an empty disk has no record of its flags, so it takes its first state only from one with the same store.
+		if known.Topology == nil && delta.State.Topology != nil && !slices.ContainsFunc(addresses, hasSameStore) {
+			return
+		}
 		c.cache.publish(known.applyDelta(&delta))
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -87,6 +88,7 @@ type Cluster struct {
 	fleet          Fleet
 	publishMutex   sync.Mutex // Guards publishedState.
 	publishedState *clusterState
+	storeMismatch  atomic.Pointer[error] // The last mismatch that checkMemberStoreLocation has found.
 	ctx            context.Context
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
@@ -174,6 +176,9 @@ func (c *Cluster) CheckReady() error {
 		return *err
 	}
 	topology := c.GetTopology()
+	if mismatch := c.storeMismatch.Load(); topology == nil && mismatch != nil {
+		return *mismatch
+	}
 	if topology == nil {
 		return errNotInitialized
 	}

@@ -22,15 +22,17 @@ const (
 
 // Config identifies a coordinator and its peers. It is the same at every start, including the first.
 type Config struct {
-	Name             string
-	Zone             string
-	Release          string // Of the binary.
-	StoreLocation    string // Flags that a new coordinator must share with the others.
-	Peers            []string
-	DataDirectory    string
-	MarkDirectory    string // Empty selects a directory on tmpfs that is derived from DataDirectory.
-	AdvertiseAddress string
-	HostExpiry       time.Duration // Zero selects one minute.
+	Name          string
+	Zone          string
+	Release       string // Of the binary.
+	StoreLocation string // Flags that a new coordinator must share with the others.
+	// GetUsedStoreLocation is nil, or returns the StoreLocation of an earlier process, if the data directory records one.
+	GetUsedStoreLocation func() string
+	Peers                []string
+	DataDirectory        string
+	MarkDirectory        string // Empty selects a directory on tmpfs that is derived from DataDirectory.
+	AdvertiseAddress     string
+	HostExpiry           time.Duration // Zero selects one minute.
 }
 
 // RegisterFlags binds the fields to flags.

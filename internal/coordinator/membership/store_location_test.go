@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,4 +26,35 @@ func TestNodeWithAnotherStoreIsRefused(t *testing.T) {
 	requireError(t, ErrInvalidRequest, admin.ReplaceNode(ctx, "node-1", added.config.AdvertiseAddress))
 	setStoreLocation("--store=replicated", added)
 	require.NoError(t, admin.AddNode(ctx, added.config.AdvertiseAddress))
+}
+
+func TestMemberWithAnEmptyDiskAndAnotherStoreTakesNoState(t *testing.T) {
+	const usedLocation, otherLocation = "--s3-prefix=used", "--s3-prefix=other"
+	f := startFleet(t, 3, 3, 0)
+	f.stopNodes(f.nodes...)
+	for _, node := range f.nodes {
+		node.config.StoreLocation = usedLocation
+	}
+	f.startNodes(f.nodes...)
+	f.initializeCluster(1)
+	admin, intact, emptied := f.nodes[0], f.nodes[1], f.nodes[2]
+	f.stopNodes(intact)
+	f.eraseDisks(emptied)
+	intact.config.StoreLocation, emptied.config.StoreLocation = otherLocation, otherLocation
+	intact.config.GetUsedStoreLocation = func() string { return usedLocation }
+	f.startNodes(intact, emptied)
+
+	f.waitUntil("the emptied node has polled a member", func() bool { return !errors.Is(emptied.CheckReady(), errNotInitialized) })
+	require.ErrorContains(t, emptied.CheckReady(), "uses "+usedLocation)
+	emptied.refreshState(t.Context(), []string{intact.config.AdvertiseAddress})
+	require.Nil(t, emptied.GetTopology(), "after a poll of a member with the same wrong flags")
+	update := installRequest{*admin.cache.getState(), true}
+	_, err := callNode[struct{}](t.Context(), testTimeout, admin.Cluster, emptied.config.AdvertiseAddress, installPath, update)
+	require.ErrorContains(t, err, "no peer has supplied the cluster state")
+	require.Nil(t, emptied.GetTopology(), "after an update")
+
+	f.stopNodes(emptied)
+	emptied.config.StoreLocation = usedLocation
+	f.startNodes(emptied)
+	f.waitUntil("the node with corrected flags is ready", func() bool { return emptied.CheckReady() == nil })
 }
