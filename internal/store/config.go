@@ -110,6 +110,15 @@ func (config *Config) getPackBytes() int64 {
 	return defaultPackBytes
 }
 
+// getMaxBlobBytes bounds the data of a new blob, because a purge or a repair holds all fragments of one blob in memory.
+func (config *Config) getMaxBlobBytes() int64 {
+	const blobLimitDivisor, minBlobBytes = 8, 8 << 20
+	if config.MemoryLimitBytes > 0 {
+		return max(minBlobBytes, config.MemoryLimitBytes/blobLimitDivisor)
+	}
+	return defaultPackBytes
+}
+
 // getPackDuration returns the time after which the leader seals a pack of any length.
 func (config *Config) getPackDuration() time.Duration {
 	return min(time.Hour, config.Retention/minPacksPerLimit)

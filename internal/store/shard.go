@@ -168,7 +168,7 @@ func (s *Shard) openBlobs() *erasure.Shard {
 	return node.holders.OpenShard(erasure.Options{
 		Number: s.number, LogID: s.logID, GetCatalog: s.getCatalog, GetLeadingTerm: s.group.GetLeadingTerm, Propose: s.propose,
 		ListPayloads: s.listBlobPayloads, VerifiedListPath: filepath.Join(s.directory, "fragments-verified"),
-		BlobBytes: node.packBytes, ScrubInterval: node.config.ScrubInterval, RepairDelay: node.config.RepairDelay,
+		BlobBytes: min(node.packBytes, node.config.getMaxBlobBytes()), ScrubInterval: node.config.ScrubInterval, RepairDelay: node.config.RepairDelay,
 		RepairedBytes: node.metrics.repairedBytes, RepeatedStripes: node.metrics.repeatedStripes, DegradedReads: node.metrics.degradedReads,
 	})
 }
