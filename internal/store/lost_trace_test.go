@@ -96,3 +96,17 @@ func TestPurgeRemovesALostSegmentThatTheLeaderHasNotIndexed(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, leader.shard.getCatalog().Sealed[0].Removed.Contains(loss.Extent))
 }
+
+func TestBackupKeepsATraceThatHasLostAllRevisions(t *testing.T) {
+	isControl := testutil.StartKnownIssue(t)
+	source, target := startHistoryClusters(t)
+	if isControl {
+		source.storeSpan(historyTraceID, "a", "", true)
+	} else {
+		source.commit(catalog.EncodeLoss(source.storeAndLoseOpenPack()))
+	}
+	expected := source.describeHistory(historyTraceID)
+	require.NotEqual(t, "absent", expected)
+	target.restoreBackup(source.createBackup())
+	require.Equal(t, expected, target.describeHistory(historyTraceID), testutil.KnownIssue)
+}
