@@ -25,7 +25,7 @@ type nodeIdentity struct {
 	ClusterID     string        `json:"cluster_id"` // Empty if the node knows no cluster.
 	Build         version.Build `json:"build"`
 	StoreLocation string        `json:"store_location,omitempty"` // Empty for an earlier release.
-	// UsedStoreLocation is the result of Config.GetUsedStoreLocation.
+	// UsedStoreLocation is the result of Cluster.getUsedStoreLocation.
 	UsedStoreLocation string `json:"used_store_location,omitempty"`
 }
 
@@ -38,24 +38,28 @@ func (c *Cluster) checkStoreLocation(identity *nodeIdentity) error {
 	return nil
 }
 
-// checkMemberStoreLocation fails if the member at address is silent, or has stored its data in another location than this node would.
-func (c *Cluster) checkMemberStoreLocation(ctx context.Context, address string) error {
-	identity, err := callNode[nodeIdentity](ctx, requestTimeout, c, address, identityPath, struct{}{})
-	if location := cmp.Or(identity.UsedStoreLocation, identity.StoreLocation); err == nil && location != "" && location != c.config.StoreLocation {
-		mismatch := fmt.Errorf("%w: the flags are %s, but coordinator %s uses %s", ErrUnavailable, c.config.StoreLocation, identity.Node.Name, location)
-		if c.storeMismatch.Swap(&mismatch) == nil {
-			c.logger.Error("refused the cluster state", "error", mismatch)
-		}
-		return mismatch
+// getUsedStoreLocation prefers the location that the data directory records to that of the flags.
+func (c *Cluster) getUsedStoreLocation() string {
+	if c.config.GetUsedStoreLocation == nil {
+		return c.config.StoreLocation
 	}
-	return err
+	return cmp.Or(c.config.GetUsedStoreLocation(), c.config.StoreLocation)
+}
+
+// checkMemberLocation fails if location, a member's getUsedStoreLocation, differs from the flags. An earlier release sends none.
+func (c *Cluster) checkMemberLocation(location string) error {
+	if location == "" || location == c.config.StoreLocation {
+		return nil
+	}
+	mismatch := fmt.Errorf("%w: the flags are %s, but another coordinator uses %s", ErrUnavailable, c.config.StoreLocation, location)
+	if c.storeMismatch.Swap(&mismatch) == nil {
+		c.logger.Error("refused the cluster state", "error", mismatch)
+	}
+	return mismatch
 }
 
 func (c *Cluster) serveIdentity(context.Context, struct{}) (nodeIdentity, error) {
-	identity := nodeIdentity{Node: c.GetSelf(), Build: c.GetBuild(), StoreLocation: c.config.StoreLocation}
-	if c.config.GetUsedStoreLocation != nil {
-		identity.UsedStoreLocation = c.config.GetUsedStoreLocation()
-	}
+	identity := nodeIdentity{Node: c.GetSelf(), Build: c.GetBuild(), StoreLocation: c.config.StoreLocation, UsedStoreLocation: c.getUsedStoreLocation()}
 	if topology := c.GetTopology(); topology != nil {
 		identity.ClusterID = topology.ClusterID
 	}
@@ -64,15 +68,17 @@ func (c *Cluster) serveIdentity(context.Context, struct{}) (nodeIdentity, error)
 
 type installRequest struct {
 	clusterState
-	// IsUpdate means that the sender has not compared the store locations, so a node without a state must poll for it.
-	IsUpdate bool `json:"is_update,omitempty"`
+	// StoreLocation is the sender's. It is empty for an earlier release, and if the sender has already compared it.
+	StoreLocation string `json:"store_location,omitempty"`
 }
 
 // serveInstall gives the node a cluster state, unless it belongs to another cluster.
 func (c *Cluster) serveInstall(_ context.Context, request installRequest) (struct{}, error) {
 	state := request.clusterState
-	if request.IsUpdate && c.GetTopology() == nil {
-		return struct{}{}, errNotInitialized
+	if c.GetTopology() == nil {
+		if err := c.checkMemberLocation(request.StoreLocation); err != nil {
+			return struct{}{}, err
+		}
 	}
 	if state.Topology == nil || state.Version == 0 {
 		return struct{}{}, fmt.Errorf("%w: state has no topology or version", ErrInvalidRequest)

@@ -190,7 +190,10 @@ func (c *Cluster) refreshState(ctx context.Context, addresses []string) {
 	if err != nil {
 		c.logger.Debug("poll cluster state", "error", err)
 	}
-	hasSameStore := func(address string) bool { return c.checkMemberStoreLocation(ctx, address) == nil }
+	hasSameStore := func(address string) bool {
+		identity, err := callNode[nodeIdentity](ctx, requestTimeout, c, address, identityPath, struct{}{})
+		return err == nil && c.checkMemberLocation(identity.UsedStoreLocation) == nil
+	}
 	for _, delta := range deltas {
 		// A member with an empty disk has no record of its flags, so it takes its first state only from one with the same store.
 		if known.Topology == nil && delta.State.Topology != nil && !slices.ContainsFunc(addresses, hasSameStore) {

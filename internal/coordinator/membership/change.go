@@ -61,7 +61,7 @@ func (c *Cluster) commitChange(ctx context.Context, request changeRequest) error
 	}
 	c.refreshState(ctx, []string{leaderAddress})
 	state := c.cache.getState()
-	if _, err := callNodes[struct{}](ctx, requestTimeout, c, state.Topology.listAddresses(), installPath, installRequest{*state, true}); err != nil {
+	if _, err := callNodes[struct{}](ctx, requestTimeout, c, state.Topology.listAddresses(), installPath, installRequest{*state, c.getUsedStoreLocation()}); err != nil {
 		c.logger.Info("some coordinators will get the new cluster state by polling", "error", err)
 	}
 	return nil

@@ -88,7 +88,7 @@ type Cluster struct {
 	fleet          Fleet
 	publishMutex   sync.Mutex // Guards publishedState.
 	publishedState *clusterState
-	storeMismatch  atomic.Pointer[error] // The last mismatch that checkMemberStoreLocation has found.
+	storeMismatch  atomic.Pointer[error] // The last mismatch that checkMemberLocation has found.
 	ctx            context.Context
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup

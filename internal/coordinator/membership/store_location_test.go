@@ -48,9 +48,9 @@ func TestMemberWithAnEmptyDiskAndAnotherStoreTakesNoState(t *testing.T) {
 	require.ErrorContains(t, emptied.CheckReady(), "uses "+usedLocation)
 	emptied.refreshState(t.Context(), []string{intact.config.AdvertiseAddress})
 	require.Nil(t, emptied.GetTopology(), "after a poll of a member with the same wrong flags")
-	update := installRequest{*admin.cache.getState(), true}
+	update := installRequest{*admin.cache.getState(), admin.getUsedStoreLocation()}
 	_, err := callNode[struct{}](t.Context(), testTimeout, admin.Cluster, emptied.config.AdvertiseAddress, installPath, update)
-	require.ErrorContains(t, err, "no peer has supplied the cluster state")
+	require.ErrorContains(t, err, "uses "+usedLocation)
 	require.Nil(t, emptied.GetTopology(), "after an update")
 
 	f.stopNodes(emptied)
