@@ -12,3 +12,14 @@ A regression of the fix of [W142](bug-match-after-unknown-silence.md).
 - **Test:** `TestElectionInAStormCausesLookupsOnlyAfterALongSilence`, `TestFalseMatchesAfterAnElectionDelayNoLateSpan`.
 - **Cost:** An optional field of the record. In a storm each shard commits a record every 3 s in place of every minute, which takes a pass over the hosts. Not measured.
 - **Limit:** The lookups remain after an outage of over 20 s, after a leader of an earlier release, and if a host has joined since the last record.
+
+**Measurements.** Each pair ran side by side on an overloaded machine, and counts the traces of 5,000 that lost a late span. Two runs of one build differed by up to twelve times
+(625 and 51), so these pairs do not establish the size of the gain, or whether the delayed release or the lookups did more harm.
+
+| Build | Compared with | Pairs | Pairs with fewer losses | Total losses |
+|---|---|---|---|---|
+| The fix | The regression | 7 | 4 | 3,575 and 4,544 |
+| The fix | No fix of W142 | 10 | 5 | 3,199 and 2,066 |
+| Only the second queue | The regression | 4 | 3 | 2,040 and 3,556 |
+
+Six of those ten runs logged every 500th lookup of an unknown key. Five logged none after the election. In the sixth, one coordinator made about 6,500; the cause was not found.
