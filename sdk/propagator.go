@@ -28,8 +28,6 @@ const (
 	// A receiver may drop members of a tracestate above these limits of W3C Trace Context.
 	maxTraceStateMembers = 32
 	maxTraceStateLength  = 512
-	// overflowHeader carries a breadcrumb that has no room in tracestate, unless the call can be matched by its span.
-	overflowHeader = "retrace-call"
 )
 
 // These let several goroutines extract from one message, although Extract writes to it.
@@ -77,9 +75,6 @@ func (p *propagator) Extract(ctx context.Context, carrier propagation.TextMapCar
 		}
 	}
 	value := remote.TraceState().Get(breadcrumb.TraceStateKey)
-	if value == "" && remote.IsRemote() && remote.TraceState().Len() > 0 {
-		p.acknowledgeOverflowHeader(remote, carrier)
-	}
 	if breadcrumb.IsUnsampled(value) {
 		remote = remote.WithTraceFlags(remote.TraceFlags().WithSampled(false))
 		ctx = trace.ContextWithSpanContext(ctx, remote)
@@ -89,16 +84,6 @@ func (p *propagator) Extract(ctx context.Context, carrier propagation.TextMapCar
 		ctx = trace.ContextWithSpanContext(ctx, remote.WithTraceState(state))
 	}
 	return breadcrumb.RemoveFromIncomingMetadata(ctx) // The carrier of otelgrpc is a copy.
-}
-
-// acknowledgeOverflowHeader records an empty visit for the call in overflowHeader, because remote has no room for it either.
-func (p *propagator) acknowledgeOverflowHeader(remote trace.SpanContext, carrier propagation.TextMapCarrier) {
-	if value := carrier.Get(overflowHeader); value != "" && !p.provider.config.isDisabled {
-		if inbound := p.provider.getKey().ReadVisit(remote.SpanID(), []byte(value+breadcrumb.KeptSuffix)); inbound.CallID != 0 {
-			visit := p.provider.startVisit(TraceID(remote.TraceID()), inbound)
-			visit.End()
-		}
-	}
 }
 
 // removeFromCarrier reports whether carrier has no breadcrumb afterwards.
@@ -121,12 +106,7 @@ func (p *propagator) Inject(ctx context.Context, carrier propagation.TextMapCarr
 	if outbound := current.SpanContext(); outbound.IsValid() {
 		outbound = outbound.WithTraceState(removeBreadcrumb(outbound.TraceState()))
 		if !p.provider.config.isDisabled {
-			value := p.recordInjection(ctx, current, carrier)
-			state := addBreadcrumb(outbound.TraceState(), value)
-			if value != "" && state.Len() == outbound.TraceState().Len() && !isCallSpan(current) {
-				carrier.Set(overflowHeader, value)
-			}
-			outbound = outbound.WithTraceState(state)
+			outbound = outbound.WithTraceState(addBreadcrumb(outbound.TraceState(), p.recordInjection(ctx, current, carrier)))
 		}
 		if outbound.TraceState().Len() == 0 { // An empty tracestate does not overwrite that of an earlier injection.
 			removeFromCarrier(carrier)
@@ -136,21 +116,13 @@ func (p *propagator) Inject(ctx context.Context, carrier propagation.TextMapCarr
 	p.TextMapPropagator.Inject(ctx, carrier)
 }
 
-// addBreadcrumb returns state unchanged if value is empty or would displace another member.
+// addBreadcrumb returns state unchanged if value is empty or would displace another member. Such a call is matched by its span.
 func addBreadcrumb(state trace.TraceState, value string) trace.TraceState {
 	if value == "" || state.Len() >= maxTraceStateMembers || len(breadcrumb.TraceStateKey+"=,")+len(value)+len(state.String()) > maxTraceStateLength {
 		return state
 	}
 	state, _ = state.Insert(breadcrumb.TraceStateKey, value) // The key and the value are valid.
 	return state
-}
-
-// isCallSpan reports whether current is an open client or producer span of this library.
-func isCallSpan(current trace.Span) (isCall bool) {
-	if local, isLocal := current.(*span); isLocal {
-		local.updateBuilder(func(b *spanBuilder) { isCall = b.kind == trace.SpanKindClient || b.kind == trace.SpanKindProducer })
-	}
-	return isCall
 }
 
 // recordInjection records the call and returns its breadcrumb, which is empty for an external destination, and

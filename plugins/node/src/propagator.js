@@ -3,16 +3,13 @@
 
 const { TraceFlags, isSpanContextValid, trace } = require('@opentelemetry/api');
 const { SUPPRESS_TRACING_KEY } = require('./connection');
-const { BREADCRUMB, CLIENT, PRODUCER, TRACE_STATE_KEY, formatBreadcrumbWithoutHost } = require('./visits');
+const { BREADCRUMB, CLIENT, TRACE_STATE_KEY, formatBreadcrumbWithoutHost } = require('./visits');
 
 /** @import { Attributes, Context, Span, TextMapGetter, TextMapPropagator, TextMapSetter } from '@opentelemetry/api' */
 
 // A receiver may drop members of a header above these limits of W3C Trace Context.
 const MAX_MEMBER_COUNT = 32;
 const MAX_HEADER_LENGTH = 512;
-// Carries a breadcrumb that has no room in tracestate, unless the call can be matched by its span.
-const OVERFLOW_HEADER = 'retrace-call';
-const OVERFLOW_PATTERN = /^[12]:([0-9a-f]{16}):[0-9a-f:m]{1,64}$/;
 const UNSAMPLED_SUFFIX = ':u';
 const KEPT_SUFFIX = ':k';
 const MEMBER_PATTERN = new RegExp(`(?:^|,)\\s*${TRACE_STATE_KEY}=[^,]*`, 'g');
@@ -109,7 +106,6 @@ class BreadcrumbPropagator {
         const member = `${TRACE_STATE_KEY}=${breadcrumb}`;
         if (!header) header = member;
         else if (member.length + header.length < MAX_HEADER_LENGTH && header.split(',').length < MAX_MEMBER_COUNT) header = `${member},${header}`;
-        else if (kind !== CLIENT && kind !== PRODUCER) setter.set(carrier, OVERFLOW_HEADER, breadcrumb);
       }
     }
     if (header) setter.set(carrier, 'tracestate', header);
@@ -127,10 +123,6 @@ class BreadcrumbPropagator {
     const header = readHeader();
     const breadcrumb = VALUE_PATTERN.exec(header)?.[1];
     const parent = trace.getSpanContext(context);
-    if (!breadcrumb && header && parent?.isRemote) {
-      const overflow = OVERFLOW_PATTERN.exec(String(getter.get(carrier, OVERFLOW_HEADER)));
-      if (overflow?.[1] === parent.spanId) this.#processor.recordExtraction(parent, overflow[0] + KEPT_SUFFIX);
-    }
     if (!breadcrumb || !parent?.isRemote) return context;
     replaceTraceState(carrier, removeMember(header));
     const traceState = parent.traceState?.unset(TRACE_STATE_KEY);

@@ -183,15 +183,6 @@ class VisitProcessor {
     return { callId, kind };
   }
 
-  /**
-   * Writes an empty visit for a breadcrumb that arrived outside tracestate.
-   * @param {SpanContext} parent
-   * @param {string} breadcrumb
-   */
-  recordExtraction({ traceId, spanId }, breadcrumb) {
-    this.#writeEmptyVisit(traceId, spanId, SERVER, ` ${breadcrumb}`);
-  }
-
   async forceFlush() {
     await this.#exporter.flush();
   }
@@ -297,7 +288,6 @@ class VisitProcessor {
 
 exports.BREADCRUMB = BREADCRUMB;
 exports.CLIENT = CLIENT;
-exports.PRODUCER = PRODUCER;
 exports.TRACE_STATE_KEY = TRACE_STATE_KEY;
 exports.VisitProcessor = VisitProcessor;
 exports.formatBreadcrumbWithoutHost = formatBreadcrumbWithoutHost;

@@ -5,10 +5,12 @@
 
 import time
 
+from cluster import send_request, wait_until
 from harness import (
     CLIENT,
     INTERNAL,
     IS_CONTROL,
+    PRODUCER,
     add_attribute,
     check_whole_trace_is_complete,
     create_span,
@@ -17,6 +19,21 @@ from harness import (
     start_cluster,
     trigger_and_wait,
 )
+
+
+def check_full_tracestate():
+    """An internal span whose tracestate has 32 members calls a library service. The control has 31."""
+    with start_cluster(2) as cluster:
+        caller, callee = cluster.start_client_service(0), cluster.start_client_service(1)
+        cluster.export_spans(0, [root := create_span(trace_id := create_trace_id(), "publish", kind=PRODUCER)])
+        carrier = {
+            "traceparent": f"00-{trace_id}-{root['spanId']}-01",
+            "tracestate": ",".join(f"v{index}=1" for index in range(31 if IS_CONTROL else 32)),
+        }
+        task = {"handoffs": [{"url": callee["url"], "propagation": "library"}]}
+        send_request(caller["url"] + "/consume", {"carrier": carrier, "background": [task]})
+        wait_until(lambda: len(cluster.list_recorded_spans(trace_id)) == 6, 20, "all spans ended")
+        return check_whole_trace_is_complete(trigger_and_wait(cluster, cluster.agents[0], trace_id), 7)
 
 
 def check_restart_after_message():

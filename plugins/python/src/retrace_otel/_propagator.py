@@ -12,21 +12,11 @@ from opentelemetry.propagators.textmap import Getter, Setter, TextMapPropagator,
 from opentelemetry.trace import NonRecordingSpan, SpanContext, TraceFlags
 
 from retrace_otel._agent import Agent, parse_address
-from retrace_otel._visits import (
-    BREADCRUMB_KEY,
-    CLIENT,
-    PRODUCER,
-    TRACE_STATE_KEY,
-    VisitProcessor,
-    format_breadcrumb_without_host,
-)
+from retrace_otel._visits import BREADCRUMB_KEY, CLIENT, TRACE_STATE_KEY, VisitProcessor, format_breadcrumb_without_host
 
 # A receiver may drop members of a header above these limits of W3C Trace Context.
 _MAX_MEMBER_COUNT = 32
 _MAX_HEADER_LENGTH = 512
-# Carries a breadcrumb that has no room in tracestate, unless the call can be matched by its span.
-_OVERFLOW_HEADER = "retrace-call"
-_OVERFLOW_PATTERN = re.compile(r"[12]:([0-9a-f]{16}):[0-9a-f:m]{1,64}")
 _UNSAMPLED_SUFFIX = ":u"
 _KEPT_SUFFIX = ":k"
 _MEMBER_PATTERN = re.compile(rf"(?:^|,)\s*{TRACE_STATE_KEY}=([!-+\--~]{{0,256}})[^,]*")
@@ -77,8 +67,6 @@ class BreadcrumbPropagator(TextMapPropagator):
                 header = f"{member},{other_members}" if other_members else member
                 if len(header) <= _MAX_HEADER_LENGTH and header.count(",") < _MAX_MEMBER_COUNT:
                     headers["tracestate"] = header
-                elif kind not in (CLIENT, PRODUCER):
-                    headers[_OVERFLOW_HEADER] = breadcrumb
         if not headers["tracestate"] and isinstance(carrier, MutableMapping):
             earlier = carrier.get("tracestate")  # Nothing overwrites that of an earlier injection.
             if isinstance(earlier, str) and _MEMBER_PATTERN.search(earlier):
@@ -90,9 +78,7 @@ class BreadcrumbPropagator(TextMapPropagator):
     def extract(self, carrier: Any, context: Context | None = None, getter: Getter[Any] = default_getter) -> Context:
         member = _find_member(carrier, getter)
         if member is None:
-            context = self._delegate.extract(carrier, context, getter)
-            self._acknowledge_overflow_header(trace.get_current_span(context).get_span_context(), carrier, getter)
-            return context
+            return self._delegate.extract(carrier, context, getter)
         other_members = _remove_member(member.string)
         context = self._delegate.extract(carrier, context, _TraceStateOverride(getter, other_members))
         parent = trace.get_current_span(context).get_span_context()
@@ -106,12 +92,6 @@ class BreadcrumbPropagator(TextMapPropagator):
             is_kept = _find_member(carrier, getter) is not None
             parent.__dict__[BREADCRUMB_KEY] = member[1] + _KEPT_SUFFIX if is_kept else member[1]
         return context
-
-    def _acknowledge_overflow_header(self, parent: SpanContext, carrier: Any, getter: Getter[Any]) -> None:
-        if parent.is_remote and parent.trace_state and (values := getter.get(carrier, _OVERFLOW_HEADER)):
-            overflow = _OVERFLOW_PATTERN.fullmatch(str(values[-1]))
-            if overflow and int(overflow[1], 16) == parent.span_id:
-                self._processor.record_extraction(parent, overflow[0] + _KEPT_SUFFIX)
 
     def _format_breadcrumb(self, span_id: str, call_id: str, kind: int) -> str:
         """Return an empty string for a client span while there is no token: its span alone matches its call."""

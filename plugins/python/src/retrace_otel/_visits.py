@@ -245,11 +245,6 @@ class VisitProcessor(SpanProcessor):
                 self._end_visit(visit)
         return call_id, kind
 
-    def record_extraction(self, parent: SpanContext, breadcrumb: str) -> None:
-        """Write an empty visit for a breadcrumb that arrived outside tracestate."""
-        detect_fork()
-        self._write_empty_visit(f"{parent.trace_id:032x}", f"{parent.span_id:016x}", SERVER, f" {breadcrumb}")
-
     def record_request(self, context: SpanContext, head: bytes) -> None:
         """Record that an HTTP request with the header lines `head` was sent while the span with `context` was current.
 

@@ -28,9 +28,6 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   // A receiver may drop members of a header above these limits of W3C Trace Context.
   private static final int MAX_MEMBER_COUNT = 32;
   private static final int MAX_HEADER_LENGTH = 512;
-  // Carries a breadcrumb that has no room in tracestate, unless its span can match the call.
-  private static final String OVERFLOW_HEADER_NAME = "retrace-call";
-  private static final Pattern OVERFLOW = Pattern.compile("[12]:([0-9a-f]{16}):[0-9a-f:m]{1,64}");
   private static final int SAMPLED_FLAG = 1;
   private static final String UNSAMPLED_SUFFIX = ":u";
   private static final String KEPT_SUFFIX = ":k";
@@ -83,9 +80,6 @@ final class BreadcrumbPropagator implements TextMapPropagator {
           }
         });
     String header = breadcrumb == null ? otherMembers[0] : addMember(breadcrumb, otherMembers[0]);
-    if (breadcrumb != null && header.equals(otherMembers[0]) && !isCallSpan(span)) {
-      setter.set(carrier, OVERFLOW_HEADER_NAME, breadcrumb);
-    }
     if (!header.isEmpty()) {
       setter.set(carrier, HEADER_NAME, header);
     } else if (carrier instanceof Map) { // Nothing has overwritten that of an earlier injection.
@@ -94,11 +88,6 @@ final class BreadcrumbPropagator implements TextMapPropagator {
         setter.set(carrier, HEADER_NAME, removeMember(earlier));
       }
     }
-  }
-
-  private static boolean isCallSpan(Span span) {
-    SpanState state = SpanState.find(span.getSpanContext());
-    return state != null && (state.kind == SpanKind.CLIENT || state.kind == SpanKind.PRODUCER);
   }
 
   /** Returns the breadcrumb, or null if the call has none. */
@@ -208,15 +197,6 @@ final class BreadcrumbPropagator implements TextMapPropagator {
     return context;
   }
 
-  /** Writes an empty visit if {@code value}, which may be null, is of {@code parent}. */
-  private void acknowledgeOverflowHeader(SpanContext parent, String value) {
-    Matcher overflow = OVERFLOW.matcher(value == null ? "" : value);
-    if (overflow.matches() && overflow.group(1).equals(parent.getSpanId())) {
-      String ids = String.join(" ", parent.getTraceId(), Visit.generateId(), parent.getSpanId());
-      exporter.addRecord("E " + ids + " 2 0 0 " + value + KEPT_SUFFIX);
-    }
-  }
-
   private <C> Context extractBreadcrumb(Context parentContext, C carrier, TextMapGetter<C> getter) {
     Context context = delegate.extract(parentContext, carrier, getter);
     SpanContext parent = Span.fromContext(context).getSpanContext();
@@ -225,9 +205,6 @@ final class BreadcrumbPropagator implements TextMapPropagator {
     boolean isInHeader = member.find();
     // A propagator can also read a repeated header, of which the getter returns only the first.
     String breadcrumb = isInHeader ? member.group(1) : parent.getTraceState().get(TRACE_STATE_KEY);
-    if (breadcrumb == null && header != null) {
-      acknowledgeOverflowHeader(parent, getter.get(carrier, OVERFLOW_HEADER_NAME));
-    }
     if (breadcrumb == null || breadcrumb.endsWith(KEPT_SUFFIX)) {
       return context;
     }
