@@ -1,6 +1,7 @@
 package plugins
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,10 @@ func TestConsumerAcknowledgesEachAddedLinkOnce(t *testing.T) {
 	runForLoaders(t, []loader{pythonLoader, nodeLoader}, func(t *testing.T, l loader) {
 		driver, agent := startDriverWithToken(t, l)
 		for _, messageCount := range []int{20, 150} {
-			links := buildMessageLinks(messageCount)
+			var links []command
+			for index := range messageCount {
+				links = append(links, command{Headers: map[string]string{"traceparent": fmt.Sprintf("00-%032x-00f067aa0ba902b7-01", index+1)}})
+			}
 			driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindConsumer, Links: links[:10]})
 			driver.runCommand(t, command{Op: "add_links", Span: "a", Links: links[10:]})
 			driver.runCommand(t, command{Op: "end", Span: "a"})

@@ -102,53 +102,30 @@ func TestInjectionBeforeAnInstrumentedClientExpectsOneCallee(t *testing.T) {
 	require.Equal(t, 1, injectTwice(t, driver, agent, outer, &command{Kind: kindClient}, true), testutil.KnownIssue)
 }
 
-// buildMessageLinks returns links that the driver extracts from headers.
-func buildMessageLinks(messageCount int) (links []command) {
+// countAcknowledgements ends one consumer span with messageCount links, and returns the count of empty visits.
+func countAcknowledgements(t *testing.T, l loader, messageCount int) int {
+	driver, agent := startDriverWithToken(t, l)
+	var links []command
 	for index := range messageCount {
 		links = append(links, command{Headers: map[string]string{"traceparent": fmt.Sprintf("00-%032x-00f067aa0ba902b7-01", index+1)}})
 	}
-	return links
-}
-
-// countAcknowledgements ends one consumer span with links, and returns the count of distinct traces with an empty visit.
-func countAcknowledgements(t *testing.T, driver *driver, agent *mockAgent, links []command) int {
 	driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindConsumer, Links: links})
 	driver.runCommand(t, command{Op: "end", Span: "a"})
-	traceIDs := map[string]bool{}
-	for _, record := range takeVisitRecords(t, agent).filterRecords("E") {
-		traceIDs[strings.Fields(record)[1]] = true
-	}
-	return len(traceIDs) - 1
+	return len(takeVisitRecords(t, agent).filterRecords("E")) - 1
 }
 
 func TestConsumerAcknowledgesLinksAboveTheLimit(t *testing.T) {
-	runForEachLoader(t, func(t *testing.T, l loader) {
-		driver, agent := startDriverWithToken(t, l)
-		require.Equal(t, 150, countAcknowledgements(t, driver, agent, buildMessageLinks(150)))
+	runForLoaders(t, []loader{pythonLoader, nodeLoader}, func(t *testing.T, l loader) {
+		require.Equal(t, 150, countAcknowledgements(t, l, 150))
 	})
 }
 
-func TestJavaConsumerAcknowledgesAnUnextractedLinkAboveTheLimit(t *testing.T) {
-	linkCount := 150
+func TestJavaConsumerAcknowledgesLinksAboveTheLimit(t *testing.T) {
+	messageCount := 150
 	if isControl := testutil.StartKnownIssue(t); isControl {
-		linkCount = 128
+		messageCount = 128
 	}
-	driver, agent := startDriverWithToken(t, javaAgentLoader)
-	driver.runCommand(t, command{Op: "start", Span: "local", Kind: kindProducer})
-	links := append(buildMessageLinks(linkCount-1), command{Parent: "local"})
-	require.Equal(t, linkCount, countAcknowledgements(t, driver, agent, links), testutil.KnownIssue)
-}
-
-// The driver extracts the parent before the links, so the counts agree although one link is not extracted.
-func TestJavaConsumerAcknowledgesNoContextThatIsNotItsLink(t *testing.T) {
-	t.Parallel()
-	driver, agent := startDriverWithToken(t, javaAgentLoader)
-	driver.runCommand(t, command{Op: "start", Span: "local", Kind: kindProducer})
-	links := append(buildMessageLinks(149), command{Parent: "local"})
-	driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindConsumer, Headers: buildInboundHeaders(""), Links: links})
-	driver.runCommand(t, command{Op: "end", Span: "a"})
-	actual := agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("E "+inboundTraceID)) > 0 })
-	require.Len(t, actual.filterRecords("E"), 128+1, "the kept links and the span's own visit")
+	require.Equal(t, messageCount, countAcknowledgements(t, javaAgentLoader, messageCount), testutil.KnownIssue)
 }
 
 // No OTLP exporter can encode that link, so the span is dropped, and its visit counts it.

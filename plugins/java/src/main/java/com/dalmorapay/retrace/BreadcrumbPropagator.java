@@ -184,15 +184,12 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   @Override
   public <C> Context extract(Context parentContext, C carrier, TextMapGetter<C> getter) {
     Context context = extractBreadcrumb(parentContext, carrier, getter);
-    SpanContext parent = Span.fromContext(context).getSpanContext();
-    if (!parent.isValid() || !parent.isRemote()) {
-      return context;
-    }
     if (exporter.isSdkStopped) { // A visit with no end stands for the spans that the SDK skips.
-      new Visit(exporter, parent.getTraceId(), Visit.generateId(), parent, SpanKind.SERVER)
-          .writeStart();
-    } else {
-      ExtractedContexts.addContext(parent);
+      SpanContext parent = Span.fromContext(context).getSpanContext();
+      if (parent.isValid() && parent.isRemote()) {
+        new Visit(exporter, parent.getTraceId(), Visit.generateId(), parent, SpanKind.SERVER)
+            .writeStart();
+      }
     }
     return context;
   }

@@ -4,8 +4,6 @@ import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.TraceState;
 import io.opentelemetry.api.trace.TraceStateBuilder;
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
@@ -22,7 +20,6 @@ final class SpanState implements TraceState {
   String callId; // Of the latest injection, or null.
   String destination; // At the latest injection, or null if it is unknown.
   boolean isStockInstrumentation; // It may inject one request repeatedly.
-  List<SpanContext> droppedLinks = Collections.emptyList(); // Until the span ends.
   boolean hasEnded;
   boolean isCovered;
   boolean isOverwritten; // A descendant has overwritten the injection of callId.

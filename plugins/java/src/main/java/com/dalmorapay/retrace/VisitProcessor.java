@@ -9,7 +9,6 @@ import io.opentelemetry.sdk.trace.ReadableSpan;
 import io.opentelemetry.sdk.trace.SpanProcessor;
 import io.opentelemetry.sdk.trace.data.LinkData;
 import io.opentelemetry.sdk.trace.data.SpanData;
-import java.util.Collections;
 import java.util.concurrent.locks.LockSupport;
 
 /** Groups spans into visits, and queues them for export. */
@@ -43,7 +42,6 @@ final class VisitProcessor implements SpanProcessor {
     SpanState state = (SpanState) context.getTraceState();
     state.spanId = context.getSpanId();
     state.kind = span.getKind();
-    state.droppedLinks = ExtractedContexts.takeDroppedLinks(span);
     state.isStockInstrumentation =
         span.getInstrumentationScopeInfo().getName().startsWith(STOCK_SCOPE_PREFIX);
     SpanContext parent = span.getParentSpanContext();
@@ -69,10 +67,6 @@ final class VisitProcessor implements SpanProcessor {
     for (LinkData link : data.getLinks()) {
       recordLink(link.getSpanContext(), data);
     }
-    for (SpanContext link : state.droppedLinks) {
-      recordLink(link, data);
-    }
-    state.droppedLinks = Collections.emptyList();
     exporter.addSpan(data);
     state.visit.endSpan(state);
   }
