@@ -11,6 +11,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/stats"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -35,7 +36,32 @@ func invokeMethod(ctx context.Context, t *testing.T, method string, handler grpc
 	return conn.Invoke(ctx, method, &emptypb.Empty{}, &emptypb.Empty{})
 }
 
+// uncancelledRPCHandler hides the end of a stream from the later handlers, so that it cannot end their spans.
+type uncancelledRPCHandler struct{}
+
+func (uncancelledRPCHandler) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
+	return context.WithoutCancel(ctx)
+}
+
+func (uncancelledRPCHandler) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	return ctx
+}
+
+func (uncancelledRPCHandler) HandleRPC(context.Context, stats.RPCStats) {}
+
+func (uncancelledRPCHandler) HandleConn(context.Context, stats.ConnStats) {}
+
+// Only retracegrpc can end the span here, and it must do so before the server has stopped.
 func TestUnknownGRPCMethodEndsItsVisit(t *testing.T) {
+	for _, method := range []string{"/shop.Orders/List", "/shop.Stock/List"} {
+		h := startHost(t, "host")
+		options := append([]grpc.ServerOption{grpc.StatsHandler(uncancelledRPCHandler{})}, retracegrpc.NewServerOptions(h.Provider)...)
+		require.ErrorContains(t, invokeMethod(t.Context(), t, method, nil, options...), "Unimplemented")
+		require.Len(t, h.agent.Drain().FilterEvents(model.EventVisitEnd), 1)
+	}
+}
+
+func TestUnknownGRPCMethodEndsOneVisitWithEitherInstrumentation(t *testing.T) {
 	h := startHost(t, "host")
 	for _, options := range [][]grpc.ServerOption{{h.getStockServerOption()}, retracegrpc.NewServerOptions(h.Provider)} {
 		for _, method := range []string{"/shop.Orders/List", "/shop.Stock/List"} {
