@@ -20,6 +20,9 @@ type sentRequests struct {
 	mutex       sync.Mutex
 	requests    []sentRequest
 	isTruncated bool // There were more than model.MaxRequestMarkerCount requests.
+	// unusedConnectionCount counts the connections that no request has been attributed to. Request.Write and
+	// httputil.DumpRequestOut report headers too, and send nothing.
+	unusedConnectionCount int
 }
 
 type sentRequest struct {
@@ -28,10 +31,11 @@ type sentRequest struct {
 	hasMarker bool
 }
 
-// observeRequests returns ctx with the hook that reports its requests. No other goroutine may have s yet.
+// observeRequests returns ctx with the hooks that report its requests. No other goroutine may have s yet.
 func (s *span) observeRequests(ctx context.Context) context.Context {
-	s.builder.sentRequests = &sentRequests{span: s}
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaderField: s.builder.sentRequests.recordHeader})
+	sent := &sentRequests{span: s}
+	s.builder.sentRequests = sent
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: sent.recordConnection, WroteHeaderField: sent.recordHeader})
 }
 
 // hasSentRequest reports whether s is open and a request with its breadcrumb of this call ID is known to have been written.
@@ -50,6 +54,15 @@ func (r *sentRequests) isOwnCallLocked(id CallID) bool {
 	return slices.ContainsFunc(r.requests, func(request sentRequest) bool { return request.callID == id && request.spanID == r.span.id })
 }
 
+func (r *sentRequests) recordConnection(info httptrace.GotConnInfo) {
+	if info.Conn != nil && info.Conn.RemoteAddr() == nil { // It is the in-memory connection of httputil.DumpRequestOut.
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unusedConnectionCount++
+}
+
 func (r *sentRequests) recordHeader(name string, values []string) {
 	if !strings.EqualFold(name, "tracestate") {
 		return
@@ -60,6 +73,10 @@ func (r *sentRequests) recordHeader(name string, values []string) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.unusedConnectionCount == 0 {
+		return
+	}
+	r.unusedConnectionCount--
 	if len(r.requests) == model.MaxRequestMarkerCount {
 		if !r.isTruncated && r.isOwnCallLocked(exact.CallID) { // This call stays unmatched.
 			r.isTruncated = true

@@ -4,7 +4,10 @@ import (
 	"bufio"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/http/httputil"
 	"slices"
 	"testing"
 
@@ -90,8 +93,38 @@ func startOtelHTTPRequest(t *testing.T, h host) (*http.Request, trace.Span) {
 	return request, span
 }
 
+// writeRequest calls the hooks of request as a transport does that sends it.
 func writeRequest(t *testing.T, request *http.Request) {
+	connection, _ := net.Pipe()
+	httptrace.ContextClientTrace(request.Context()).GotConn(httptrace.GotConnInfo{Conn: connection})
 	require.NoError(t, request.Write(bufio.NewWriter(io.Discard)))
+}
+
+func TestLoggedRequestGetsMarkersOnlyForItsConnections(t *testing.T) {
+	h, server := startHost(t, "caller"), startHTTPServer(t, http.NotFoundHandler())
+	logRequest := func(request *http.Request) {
+		_, err := httputil.DumpRequestOut(request, true)
+		require.NoError(t, err)
+		require.NoError(t, request.Write(io.Discard))
+	}
+	for attemptCount, expectedMarkerCount := range map[int]int{1: 0, 2: 2, 3: 3} {
+		var spanID [8]byte
+		base := baseTransportFunc(func(request *http.Request) (response *http.Response, err error) {
+			spanID = trace.SpanContextFromContext(request.Context()).SpanID()
+			for range attemptCount {
+				logRequest(request)
+				response, err = server.Client().Transport.RoundTrip(request)
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+				logRequest(request)
+			}
+			return response, nil
+		})
+		for _, transport := range []http.RoundTripper{retracehttp.NewTransport(h.Provider, base), otelhttp.NewTransport(base, h.getStockOptions()...)} {
+			require.NoError(t, sendRequest(t.Context(), transport, server))
+			require.Equal(t, expectedMarkerCount, countRequestMarkers(h.agent.WaitForVisits().GetCalls())[spanID], "attemptCount %d", attemptCount)
+		}
+	}
 }
 
 func TestRequestThatIsRepeatedAfterItsVisitGetsMarkers(t *testing.T) {
