@@ -23,10 +23,15 @@ func countRedirectedCalls(t *testing.T, l loader, program string, paths ...strin
 		}
 	}))
 	defer server.Close()
-	agent, arguments := startMockAgent(t), []string{program}
+	arguments := []string{program}
 	for _, path := range paths {
 		arguments = append(arguments, server.URL+path)
 	}
+	return countProgramCalls(t, l, arguments...)
+}
+
+func countProgramCalls(t *testing.T, l loader, arguments ...string) (callCount, markerCount int) {
+	agent := startMockAgent(t)
 	l.runProgram(t, stack.Plugin, agent, arguments...)
 	records := takeVisitRecords(t, agent)
 	for _, record := range records.filterRecords("C") {
@@ -50,6 +55,22 @@ func TestPythonRedirectExpectsACalleeForEachRequest(t *testing.T) {
 	callCount, markerCount := countRedirectedCalls(t, pythonLoader, "testdata/python/redirect.py", "/0", "/2")
 	require.Equal(t, 2, callCount)
 	require.Equal(t, 3, markerCount)
+}
+
+// The proxy answers every request itself, so no host of these URLs is resolved.
+func TestPythonRedirectThroughAProxyExpectsNoCalleeAtADeclaredDestination(t *testing.T) {
+	t.Parallel()
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if location := request.URL.Query().Get("to"); location != "" {
+			http.Redirect(writer, request, location, http.StatusTemporaryRedirect)
+		}
+	}))
+	defer proxy.Close()
+	for location, expectedMarkerCount := range map[string]int{"http://api.partner.example/": 0, "http://API.partner.example:8080/": 0, "http://stock.example/api.partner.example": 2} {
+		callCount, markerCount := countProgramCalls(t, pythonLoader, "testdata/python/redirect.py", "--proxy", proxy.URL, "http://ledger.example/?to="+location)
+		require.Equal(t, 1, callCount, location)
+		require.Equal(t, expectedMarkerCount, markerCount, location)
+	}
 }
 
 func TestJavaRedirectExpectsACalleeForEachRequest(t *testing.T) {
