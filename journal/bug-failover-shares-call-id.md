@@ -24,6 +24,7 @@
 - **Test:** `TestRepeatedRequestIsCompleteOnlyWithEachCallee`, `TestEachRequestOfARandomBaseTransportExpectsItsOwnCallee` (100 seeds), `TestEachRequestMarkerExpectsItsOwnEntrySpan`.
 - **Cost:** One `httptrace` hook for each such span; speed was not measured. A repeated request is `call_unresolved` if one attempt has no server span: it met a
   stale idle connection, a proxy answered it, or the server filtered it or started a new trace. The first two look the same as a killed callee. So is a call of over 64 requests.
+- **Regressions:** [A261](bug-logged-request.md), which is fixed, and [A262](bug-goaway-retry.md), which is open.
 
 **Open.** The library cannot see the headers of a transport that reports only `RecordConnection`, of an attempt with another context, or of a proxy. A request with no
 breadcrumb is not counted, and a stock SDK's span has no count. `TestRequestThatACustomTransportSendsTwiceExpectsTwoCallees` is the expected failure.

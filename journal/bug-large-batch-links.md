@@ -8,13 +8,10 @@
 - **Test:** `TestConsumerAcknowledgesLinksAboveTheLimit`, `TestConsumerAcknowledgesEachAddedLinkOnce`.
 - **Cost:** A span keeps its dropped links until it ends, and each start of a span stores and reads one more variable. Speed was not measured.
 
-## Java
+**Open** in Java, whose span builder drops links before any extension sees them. Raising the limit would
+change the spans of the service's existing pipeline, and acknowledging each extracted context would also match a call whose visit is then lost.
+`OTEL_SPAN_LINK_COUNT_LIMIT` avoids the bug. `TestJavaConsumerAcknowledgesLinksAboveTheLimit` is the expected failure.
 
-- **Cause:** The span builder drops links before any extension sees them. Raising the limit would change the spans of the service's existing pipeline.
-- **Fix:** Each thread keeps the contexts that it has extracted since it last started a span. If the latest are the span's kept links, in order, followed by exactly
-  one for each dropped link, those are acknowledged when the span ends.
-- **Test:** `TestConsumerAcknowledgesLinksAboveTheLimit`, `TestJavaConsumerAcknowledgesNoContextThatIsNotItsLink`.
-- **Cost:** A thread-local list of up to 10,000 contexts, which each extraction and each start of a span use. Speed was not measured.
-
-**Open** in Java for a link that was not extracted in that order, or is added after the start. The plug-in sees only the count of such links.
-`OTEL_SPAN_LINK_COUNT_LIMIT` avoids the bug. `TestJavaConsumerAcknowledgesAnUnextractedLinkAboveTheLimit` is the expected failure.
+**Undone fix.** Each Java thread kept up to 10,000 contexts that it had extracted since it last started a span, and acknowledged those that matched the dropped links.
+That passed the expected failure. A model that tested the fixes of the clients and wrote none of the code found that pool threads which extract contexts
+and start no span exhausted the service's heap (`OutOfMemoryError` with `-Xmx256m` and 9,000 contexts for each thread), which is worse.

@@ -6,6 +6,7 @@
 - **Fix:** The Python plug-in wraps `http.client.HTTPConnection.endheaders`, and writes the request markers of W77. A request to a declared address gets none.
 - **Test:** `TestPythonRedirectExpectsACalleeForEachRequest`.
 - **Cost:** One wrapper call for each request of `http.client`; not measured. A redirect or retry is `call_unresolved` if one hop records no span, as it already was with a span for each hop.
+- **Regression:** [A263](bug-proxied-redirect.md), which is fixed.
 
 **Open** in Java and for `aiohttp`, for which nothing was built. Each client would need its own instrumentation, in Java of its bytecode, because the plug-in sees one injection.
 `TestJavaRedirectExpectsACalleeForEachRequest` is the expected failure.

@@ -5,5 +5,5 @@
 - **Cause:** No client checked the length, and each dropped the 32nd member itself.
 - **Fix:** All four omit the breadcrumb if the header would pass 512 characters or 32 members.
 - **Test:** `TestBreadcrumbDisplacesNoMember`, and the case of `TestEdgeCases` that had expected the displacement.
-- **Cost:** Such a call is matched by its client or producer span. A span of another kind sends a second header; see
+- **Cost:** Such a call is matched by its client or producer span. From a span of another kind it is `call_unresolved`; see
   [A8](bug-unresolved-whole-traces.md).

@@ -12,13 +12,13 @@
   `TestCallBeforeTheFirstConnectionIsMatchedByID` and `TestCallWithoutTokenSendsItsID`.
 - **Cost:** One more record for each such link. Before the first connection the cluster's declarations are unknown, so an external destination can
   receive the two IDs.
+- **Remains:** A call from a server or internal span whose `tracestate` has no room for the breadcrumb. The entry is unconfirmed. The callee then
+  receives only the span ID, which all calls of that span share, recorded or not, so no rule of the coordinator can match it (see below). Displacing a member was
+  A14.
 - **Failed attempts:** Matching a call with no breadcrumb by a counted child gave partial `complete` traces in `TestSimulation`, for the seeds 363, 789
   and 992: the child of an unrecorded call stood for a recorded one. Matching a local link by its span caused bug-local-link-hides-callee.md.
+- **Undone fix:** All four clients sent such a breadcrumb in a second header, `retrace-call`, whose extraction recorded an empty visit. That made the whole trace `complete`.
+  A model that tested the fixes of the clients and wrote none of the code found two worse faults. A relay that extracted the header, started no span and forwarded
+  the headers matched the call, so a trace was `complete` without its killed callee. A gateway also forwarded the header to a declared external destination.
 
-## A full tracestate
-
-- **Cause:** The callee of a server, consumer or internal span received only the span ID, which all calls of that span share. Displacing a member was A14.
-- **Fix:** All four clients then send the breadcrumb in the header `retrace-call`. Its extraction records an empty visit with the call ID. A client or producer span
-  sends none: it is matched by its span, and the AWS instrumentation of Node.js drops the whole context if a message would have over 10 attributes.
-- **Test:** `TestCallOfAServerSpanWithAFullTraceStateIsComplete`, and `TestBreadcrumbWithNoRoomInTraceStateHasItsOwnHeader` in sdk and test/plugins.
-- **Cost:** One more header lookup in an extraction whose `tracestate` has only other members. Such a trace waits for `export_wait`. A callee of an earlier release ignores the header.
+**Open.** The full `tracestate` has no fix. test/knownissues has an expected failure.
