@@ -4,8 +4,9 @@ import sys
 import time
 
 import requests
-import retrace_otel
 from opentelemetry import trace
+
+import retrace_otel
 
 agent = retrace_otel._submit_trigger.__self__._agent
 while not (agent.token and agent.external_addresses):  # Until then a client span sends no breadcrumb.
