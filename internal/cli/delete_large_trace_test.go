@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,6 +22,7 @@ import (
 
 func TestDeletionListsAnUnreadableTraceAsAPossibleMatch(t *testing.T) {
 	ids := []client.TraceID{{1}, {2}, {3}, {4}}
+	isRefused := func(id client.TraceID, _ int) bool { return slices.Index(ids, id)%2 == 1 }
 	selectTraces := func(describeRefusal func(client.TraceID) error) (certain, possible []client.TraceID, err error) {
 		mux := http.NewServeMux()
 		mux.HandleFunc("GET /api/v1/traces", func(writer http.ResponseWriter, request *http.Request) {
@@ -39,7 +41,7 @@ func TestDeletionListsAnUnreadableTraceAsAPossibleMatch(t *testing.T) {
 			spans.Add(otlptest.NewSource("shop"), otlptest.Marshal(otlptest.NewSpan(1, "pay", otlptest.NewAttribute("customer.id", "c_42"))))
 			body := []byte{client.BatchFormatVersion}
 			for _, id := range batch.TraceIDs {
-				if slices.Index(ids, id)%2 == 1 {
+				if isRefused(id, len(batch.TraceIDs)) {
 					body = client.AppendBatchError(body, &client.Error{StatusCode: http.StatusTooManyRequests, Message: describeRefusal(id).Error()})
 					break
 				}
@@ -51,11 +53,19 @@ func TestDeletionListsAnUnreadableTraceAsAPossibleMatch(t *testing.T) {
 		defer server.Close()
 		return selectByQuery(t.Context(), client.New(server.URL, ""), client.Query{Attributes: []string{"customer.id=c_42"}}, io.Discard)
 	}
-	certain, possible, err := selectTraces(func(id client.TraceID) error { return &model.TraceMemoryError{TraceID: id, Cause: budget.ErrExhausted} })
+	nameTrace := func(id client.TraceID) error { return &model.TraceMemoryError{TraceID: id, Cause: budget.ErrExhausted} }
+	certain, possible, err := selectTraces(nameTrace)
 	require.NoError(t, err)
 	require.Equal(t, []client.TraceID{{1}, {3}}, certain)
 	require.Equal(t, []client.TraceID{{2}, {4}}, possible)
 
 	_, _, err = selectTraces(func(client.TraceID) error { return budget.ErrExhausted })
 	require.ErrorContains(t, err, "before any deletion", "a refusal that names no trace is an overload")
+
+	var singleReadCount atomic.Int64
+	isRefused = func(_ client.TraceID, batchSize int) bool { return batchSize > 1 || singleReadCount.Add(1)%2 == 1 }
+	certain, possible, err = selectTraces(nameTrace)
+	require.NoError(t, err)
+	require.Equal(t, ids, certain, "each trace fits in the second read of it alone")
+	require.Empty(t, possible)
 }

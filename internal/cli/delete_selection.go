@@ -135,6 +135,8 @@ type traceSelector struct {
 	// hasTruncatedList says that more traces may have the operation than the pages have listed.
 	hasTruncatedList bool
 
+	readMutex sync.RWMutex // Held for writing by a read that must run alone.
+
 	mutex  sync.Mutex
 	levels map[client.TraceID]matchLevel // Without matchNone.
 
@@ -230,18 +232,19 @@ func (s *traceSelector) scanTraces(ctx context.Context, query client.Query, prog
 }
 
 func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID, matchTrace traceMatcher, maxLevel matchLevel) error {
-	if len(ids) == 0 {
-		return nil
-	}
-	traces, err := s.client.GetTraces(ctx, ids)
-	if client.HasStatus(err, http.StatusTooManyRequests) { // The message names a trace that is too large for the coordinator's memory.
-		if index := slices.IndexFunc(ids, func(id client.TraceID) bool { return strings.Contains(err.Error(), id.String()) }); index >= 0 {
-			s.raiseLevel(ids[index], matchPossible)
-			if err := s.scanBatch(ctx, ids[:index], matchTrace, maxLevel); err != nil {
-				return err
-			}
-			return s.scanBatch(ctx, ids[index+1:], matchTrace, maxLevel)
+	traces, err := s.fetchTraces(ctx, ids, s.readMutex.RLocker())
+	if isRefused := client.HasStatus(err, http.StatusTooManyRequests); isRefused && len(ids) > 1 {
+		if err := s.scanBatch(ctx, ids[:len(ids)/2], matchTrace, maxLevel); err != nil {
+			return err
 		}
+		return s.scanBatch(ctx, ids[len(ids)/2:], matchTrace, maxLevel)
+	} else if isRefused { // The other batches may have taken the memory.
+		traces, err = s.fetchTraces(ctx, ids, &s.readMutex)
+	}
+	// The message names a trace that is too large for the coordinator's memory.
+	if client.HasStatus(err, http.StatusTooManyRequests) && strings.Contains(err.Error(), ids[0].String()) {
+		s.raiseLevel(ids[0], matchPossible)
+		return nil
 	}
 	for _, trace := range traces {
 		if trace == nil { // It has expired since the search.
@@ -256,6 +259,12 @@ func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID, mat
 		}
 	}
 	return err
+}
+
+func (s *traceSelector) fetchTraces(ctx context.Context, ids []client.TraceID, lock sync.Locker) ([]*client.Trace, error) {
+	lock.Lock()
+	defer lock.Unlock()
+	return s.client.GetTraces(ctx, ids)
 }
 
 func (s *traceSelector) raiseLevel(id client.TraceID, level matchLevel) {
