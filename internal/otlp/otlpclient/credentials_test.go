@@ -54,3 +54,16 @@ func TestErrorsOmitATokenInThePath(t *testing.T) {
 		require.NotContains(t, err.Error(), "secret")
 	}
 }
+
+func TestErrorOmitsAPathThatTheDestinationRepeats(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		http.Error(writer, "Cannot POST "+request.RequestURI+" or "+request.URL.Path, http.StatusNotFound)
+	}))
+	defer server.Close()
+	client, err := New(server.URL+"/a%20b/secret?key=secret", nil)
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.Send(t.Context(), nil)
+	require.ErrorContains(t, err, "Cannot POST")
+	require.NotContains(t, err.Error(), "secret")
+}

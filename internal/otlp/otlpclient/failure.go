@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -81,7 +82,11 @@ func classifyHTTPFailure(response *http.Response, body []byte) error {
 	if failure := new(statuspb.Status); proto.Unmarshal(body, failure) == nil {
 		body = []byte(failure.GetMessage())
 	}
-	err := errors.New(strings.TrimSuffix(fmt.Sprintf("HTTP status %d: %.200s", response.StatusCode, strings.TrimSpace(string(body))), ": "))
+	message := strings.TrimSpace(string(body))
+	if response.Request != nil {
+		message = removeRequestTarget(message, response.Request.URL)
+	}
+	err := errors.New(strings.TrimSuffix(fmt.Sprintf("HTTP status %d: %.200s", response.StatusCode, message), ": "))
 	switch code := response.StatusCode; code {
 	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout, http.StatusRequestTimeout:
 	case http.StatusNotFound, http.StatusMethodNotAllowed:
@@ -102,6 +107,16 @@ func classifyHTTPFailure(response *http.Response, body []byte) error {
 		return throttledError{err, time.Until(date)}
 	}
 	return err
+}
+
+// removeRequestTarget removes the path and the query of target, which an error page may repeat and which may hold a token.
+func removeRequestTarget(message string, target *url.URL) string {
+	for _, part := range []string{target.RawQuery, target.EscapedPath(), target.Path} {
+		if part != "" && part != defaultPath {
+			message = strings.ReplaceAll(message, part, "...")
+		}
+	}
+	return message
 }
 
 func classifyGRPCFailure(err error) error {
