@@ -10,6 +10,7 @@ A model that tested the agent, the connectors and the clients and wrote none of 
   three endpoints was 178 MB with 240,000 events, and 151 MB with an array of 600,000 numbers, under the same limit.
 - **Test:** `TestConversionOfManyElementsReservesItsMemory`.
 - **Cost:** One more pass over a trace of 32 KiB or more. Speed was not measured. A span whose estimate does not fit is readable only through the batch endpoint: see X246.
+  The estimate also refuses reads that fit before: a model that tested the fix got 429 for a span with 20,000 events at a limit of 128MB, and with 50,000 at 256MB.
 
 ## H245: redaction
 
