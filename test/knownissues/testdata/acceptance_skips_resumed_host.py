@@ -1,8 +1,8 @@
-"""D251: a 202 does not wait for a running host that was paused before the trigger and has not noticed that its gateway is unreachable.
+"""A 202 skips a host that has resumed and has not noticed that its gateway is unreachable.
 
-The agent is paused for 4.5 s, and its path to one coordinator fails meanwhile. It resumes and acknowledges a span over OTLP. Another host
-triggers the trace, and the agent loses its buffer after the 202. Each coordinator is tried, because only the gateway matters.
---control leaves out the pause.
+The agent is paused for 4.5 s, and its path to one coordinator fails meanwhile. It resumes and acknowledges a span
+over OTLP. Another host triggers the trace, and the agent loses its buffer after the 202. Each coordinator is tried,
+because only the gateway matters. --control leaves out the pause.
 """
 
 import os
@@ -10,7 +10,16 @@ import signal
 import time
 
 from cluster import is_ready, wait_until
-from harness import BUG, CORRECT, IS_CONTROL, describe_trace, export_message_trace, list_span_ids, run_script, start_cluster
+from harness import (
+    BUG,
+    CORRECT,
+    IS_CONTROL,
+    describe_trace,
+    export_message_trace,
+    list_span_ids,
+    run_script,
+    start_cluster,
+)
 
 
 def check_acceptance_after_pause():
