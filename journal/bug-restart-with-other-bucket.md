@@ -6,4 +6,6 @@
 - **Fix:** A coordinator records its bucket and prefix once it has a shard and the bucket has served it. With other values it opens no shard, and its readiness names the file.
 - **Test:** `TestNodeThatHasUsedABucketOpensNoShardWithAnotherPrefix`.
 - **Cost:** After moving the objects to another bucket, the operator must delete that file on each coordinator.
-- **Limit:** A member that restarts with other flags and an empty disk has no record.
+- **Empty disk:** Such a member has no record, and 8 of 24 accepted traces were unreadable afterwards. It now takes its first cluster state, polled or pushed, only from a member that uses the same store, by that member's
+  record if it has one. The same run then had no unreadable trace, with another prefix and with `--store replicated`. `TestMemberWithAnEmptyDiskAndAnotherStoreTakesNoState` shows it.
+  That costs one request before the first state, and one optional field in each of two messages. A member of an earlier release reports no location, so its state is taken unchecked.

@@ -27,4 +27,8 @@ each erasure and change of leader. The same test covers it.
 | A presigned URL that expires at the deadline | A coordinator whose clock is 10 s behind the service's could not write at all. |
 | Multipart uploads, which the successor aborts | It needs further permissions in every bucket policy, and three requests for each segment. |
 
+**Failed attempt: conditional uploads.** Each new object was uploaded with `If-None-Match: *` and each erasure with `If-Match`, against SeaweedFS. The service refused the former leader's upload while the erased object existed.
+Once the purge had deleted the object, as it does when nothing in it remains, the same upload succeeded and the spans were back. The retry of a write that the service had already stored failed its precondition too.
+It was not landed: it leaves the bug for deleted objects, and every segment write would need a service that implements the condition, and a read after a refusal.
+
 **Open.** test/knownissues has an expected failure.

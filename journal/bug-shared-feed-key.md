@@ -8,7 +8,11 @@
   in the second. Only whole IDs tell them apart. They have over three times the bits, so hosts would lose history, which gives far more entries of the same kind.
 - **Test:** `TestOverwriteOfATraceWithTheSameKeyIsNotListed`, an expected failure in test/knownissues. The simulation's oracle accepts exactly this entry (`isKeyCollision`).
   Its 2,000 default seeds had passed by chance, and each change of the schedules made some fail.
-- **Rate:** A host's set keeps only part of each key, so a full one matches about 2 in a million other keys. Storms on the real programs had 0 to 5 whole traces with `history_expired` in 1.3 to 3.7 million, with the
+- **Rate:** A host's set keeps only part of each key, so a full one matched 5 in a million other keys in the measurement below. Storms on the real programs had 0 to 5 whole traces with `history_expired` in 1.3 to 3.7 million, with the
   [attempted fix of A125](bug-false-match-of-stored-fingerprint.md). That fits this cause, which was not confirmed for those traces. The fingerprints of stored traces count too: an entry has no spare bit that would exclude them from the lookup of a key.
+- **Failed attempt:** Each overwritten trace left a second entry under an independent key, and a match required both. This was built on the real set, with random keys, and was not connected to the agent.
+  A set of 6 MiB after 3 million traces had 103 false matches in 20 million lookups without it, and none with it. Its history fell from 1,176,024 traces to 586,456. A set of 1 MiB gave 95 and 0, and 194,908 and 97,626.
+  It was not landed: every trace older than a host's history lists that host, and the halved capacity widens D19, for which the same change was taken back for A125.
+  The feed also carries only the key, so a host could confirm a match only in a further round.
 
-**Open.** No attempt was built.
+**Open.**
