@@ -49,7 +49,7 @@ With three coordinators, p90 is the last. No phase has a long tail: from 90% to 
 | Wait | Evidence, from storms of 12 s on 500 hosts |
 |---|---|
 | Status: `export_wait` (6 s), because a fifth of the services use stock SDKs | With only the Go library and no messages, the median status takes 311 ms, against 6,510. |
-| Storage: every host's answer to the feed, then a hold of 16 ticks (`statusTickCount`) that is meant to save a revision | Acceptance takes 621 ms at 4,000/s, with 18 idle cores, and 1,128 ms at 60,000/s. A segment's write takes 2 and 17 ms of that. With only the Go library it takes 470 ms. A trial build† with 2 ticks took 815 ms against 1,163, on 5.4 cores of coordinators against 5.5. The rest was not split further. |
+| Storage: every host's answer to the feed, then a hold of 16 ticks (`statusTickCount`) that is meant to save a revision | Acceptance takes 621 ms at 4,000/s, with 18 idle cores, and 1,128 ms at 60,000/s. A segment's write takes 2 and 17 ms of that. With only the Go library it takes 470 ms. In two pairs†, a trial build with 2 ticks took 815 and 797 ms, against 1,163 and 1,126. Its coordinators took 5.43 and 5.37 cores, against 5.52 and 5.15. The rest was not split further. |
 | Pin: the exporters' batches of 200 ms, the tick, and a processor | With only the Go library the last pin takes 93 ms, against 188. 77 agent threads are runnable on average while 9 cores are idle, so agents wake in bursts, as the feed's common tick implies. |
 
 ## Why the last ones were last
@@ -86,7 +86,7 @@ The measured commits had a fix of [A125](bug-false-match-of-stored-fingerprint.m
 
 ## Limits
 
-Each row is one run, valid and with no violation unless it says otherwise. The storm lasted 12 s unless it says 60 s. Rates are of complete traces. No run had a `complete` trace that lacked a span.
+Each figure is from one run, valid and with no violation unless it says otherwise. The storm lasted 12 s unless it says 60 s. Rates are of complete traces. No run had a `complete` trace that lacked a span.
 
 | Push | Result | How it breaks |
 |---|---|---|
@@ -98,10 +98,10 @@ Each row is one run, valid and with no violation unless it says otherwise. The s
 | `fleet-production.yaml`, 400 hosts, 30,000/s; 60,000/s | 26,400/s; 16,100/s | Goodput falls past its peak as ingest takes the processors. At 60,000/s, 177 accepted traces lack spans, with 1.5 s of history. |
 | The same on 1,000 hosts, 30,000/s | 7,900/s | 1,161 accepted traces lack spans, with 1.3 s of history. |
 | All nodes' data on one virtual **disk**, 60 s, drain of 50 s | 40,300/s; **371 `late_finish` violations** | Raft writes average 15 ms and segment writes 110 ms. Leaders transfer 9 times, 19% are refused, and 501,035 traces list an `unreachable` host although none failed. One sample finished after 49 s. How long shards could not commit was not measured. An earlier run, with 3 cores stolen, left 223,068 unfinished after a drain of 14 s. |
-| Hot host†: `single-hot-host.yaml`, 120,000/s | 47,200/s | **One agent binds, at 1.0 core, while 21 are idle.** 51% are refused for its lag. It drops spans, so 19% of the accepted traces are `incomplete`, nearly all of them whole. |
-| Wide fan-out†: `wide-fanout.yaml`, 4,000/s of 300 hosts | 724,000 host pins/s | 33% are refused, for the backlog of traces. Acceptance p99 is 5.4 s, and 255 accepted traces lack spans, with 1.6 s of history. |
+| Hot host†: `single-hot-host.yaml`, 60,000/s; 120,000/s | 55,600/s; 47,200/s | **One agent binds, at 1.0 core, while over 20 are idle.** 7% and 51% are refused for its lag. At 120,000/s it drops spans, so 19% of the accepted traces are `incomplete`, nearly all of them whole. |
+| Wide fan-out†: `wide-fanout.yaml`, 2,000/s of 300 hosts; 4,000/s | All, or 586,000 host pins/s; 724,000 | At 4,000/s, 33% are refused, for the backlog of traces. Acceptance p99 is 5.4 s, and 255 accepted traces lack spans, with 1.6 s of history. |
 | Large spans†: `large-spans.yaml`, 4,000/s of `large` | 21% complete; 232 MB/s | Hosts drop spans, and about 8,900 accepted traces lack some. Coordinators spend 54% of 9 cores in the kernel's sockets and files. |
-| 100 KB traces†: `full-size-traces.yaml`, 40,000/s | **Invalid:** 96% of spans were late | The generator takes 11 cores and agents 15, for up to 4 GB/s of ingest. |
+| 100 KB traces†: `full-size-traces.yaml`, 17,000/s; 25,000/s; 40,000/s | All, or 1.7 GB/s; then **invalid**, with 8% and 96% of spans late | The generator binds first: all of 25,000/s were complete. At 40,000/s it takes 11 cores and agents 15, and 72% are refused. |
 
 ## What stands in the way of twice the limit
 
@@ -111,8 +111,8 @@ Twice the limit is 6.4 cores in the first column.
    Every host checks every trigger: in profiles† of 39 ordinary agents, the feed had 28% of the samples and OTLP 12%, while 27% was the profiler's own start. The limit omits both,
    and [verifying every host](../docs/architecture.md#status) requires the feed.
 2. **Coordinators take 98 µs per trace,** which alone is 1.8 times the limit. On a mixed fleet they write two revisions per trace (120,000/s†), because the status comes 5 s after the spans.
-3. **Latency is set by coordination.** The status cannot precede `export_wait` while any service uses a stock SDK. The hold of 16 ticks is the one cheap candidate: on this fleet it cost 0.35 s and saved no
-   measurable CPU, in one pair of runs. It was not tried on a Go fleet or in overload, for which it exists.
+3. **Latency is set by coordination.** The status cannot precede `export_wait` while any service uses a stock SDK. The hold of 16 ticks is the one cheap candidate: on this fleet it cost 0.34 s and saved at most
+   4% of the coordinators' CPU, in two pairs of runs. It was not tried on a Go fleet or in overload, for which it exists.
 4. **Overload costs more than the excess.** Past the peak, goodput falls, and hosts with under 2 s of history lose spans of accepted traces. A hot host is bound at one core.
 
 **Not measured:** 4,000 hosts, a real network, TLS, a disk for each coordinator, and failures. [Fleet measurements](../docs/fleet.md) have older runs on 4,000 agents.
@@ -130,7 +130,7 @@ bin/timebench scenarios/production.yaml --perf --execution-trace trace.out \
 go tool trace -pprof=sync trace.out > sync.pprof && go tool pprof -top -focus 'eventLoop..run$' sync.pprof   # and -pprof=sched
 ```
 
-The second column has `fleet-production.yaml`, 400 hosts, 60 services, a wrap of 62 s, a duration and end of 66 s, and a rate of 18000. The last rows of [Limits](#limits) have `warmup_s=3`, `duration_s=12` and `drain_s=40`.
+The second column has `fleet-production.yaml`, 400 hosts, 60 services, a wrap of 62 s, a duration and end of 66 s, and a rate of 18000. The last rows of [Limits](#limits) have `warmup_s=3`, `duration_s=12` and `drain_s=40`, or 10 at the lower rates.
 Running and waiting for a processor are from each thread's `schedstat`; the rest of an agent's time is the remainder, and a lower bound. The split of running time is from 10 s of
 `perf record`, by kernel stack: "sending" includes receiving, and encoding counts as computing. Event loops are from 2 s of one coordinator's execution trace.
 Pins are polled every 250 ms after the storm, and their mean life is their count over their rate. Latencies cover accepted requests and include the generator's tick.
