@@ -21,7 +21,7 @@ A search lists a trace that has no page left from its index row. The tests in lo
 
 **With `--store s3`,** the bucket still holds the segments that a `rebuilt` or `recreated` shard has no commit of, and the shard deleted them as uncommitted. A recovery raises the term by at least 65,536, so the
 catalog shows where commits may be lost. The leader now imports the segments in such a gap like a damaged backup, and deletes each object after that import has committed. The bucket does not show which segments
-were committed or that none is missing, so each of those traces is `incomplete` with an unconfirmed `storage_lost`, which a restore ends. Logged deletions are left out, at any age.
+were committed or that none is missing, so each of those traces is `incomplete` with an unconfirmed `storage_lost`, which a restore ends. Every trace with a logged deletion is left out, even if it was stored again (bug-import-returns-deleted-trace.md).
 `TestForcedRecoveryKeepsTheTracesThatOnlyTheBucketHolds` fails without the fix. `TestSegmentsInTheBucketOutliveAForcedRecovery` covers merged and corrupt objects, a new leader, a new collection and a deletion.
 
 That costs one listing for each gap and term, and none in a shard that was never recovered. After such a recovery, purges and the removal of expired objects wait for the import. Its traces are exported again, and their retention starts again. Not timed.

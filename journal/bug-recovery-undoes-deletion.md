@@ -15,8 +15,8 @@ again after its 24 hours.
 
 A replica that has applied a deletion counts too, even if its coordinator did not log it (bug-repeated-deletion-finds-nothing.md).
 
-**With `--store s3`,** the bucket survives too, so each deletion is also stored there, and a forced recovery reads it. That costs an upload and a listing for each request, and up to 5 s in an outage of the bucket,
-in which the deletion succeeds without that copy. `TestForcedRecoveryRepeatsADeletionThatOnlyTheBucketKnows` fails without it.
+**With `--store s3`,** the bucket survives too, so each deletion is also stored there, and a forced recovery reads it. That costs an upload and a listing for each request, and a 503 after up to 10 s in an outage of the bucket
+(bug-import-returns-deleted-trace.md). `TestForcedRecoveryRepeatsADeletionThatOnlyTheBucketKnows` fails without it.
 
 **Why the rest has no fix.** Without a bucket, take three coordinators, of which C is down. In one execution A and B commit a deletion, and in another nobody asks for one. Then A and B lose their disks.
 C received no message in either, so every recovery gives the same result for both. It must keep the trace in the second, and therefore keeps it in the first.

@@ -5,17 +5,25 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
+	"github.com/dalmora-pay/retrace/internal/store/deletionlog"
 )
 
 var (
-	deleteOperation = shardOperation[[]model.TraceID, struct{}]{"/shard/v1/delete", (*replica).confirmLeadership, (*replica).deleteTraces}
+	deleteOperation = shardOperation[[]model.TraceID, deleteResponse]{"/shard/v1/delete", (*replica).confirmLeadership, (*replica).deleteTraces}
 	purgeOperation  = shardOperation[struct{}, []string]{"/shard/v1/purge", (*replica).confirmLeadership, (*replica).purgeDeletedTraces}
 )
+
+type deleteResponse struct {
+	// DeletedAtUnixMicro is the shard's time, which a slow clock does not lower. It is zero from an earlier release.
+	DeletedAtUnixMicro int64 `json:"deleted_at_unix_micro"`
+}
 
 // confirmLeadership returns nil if a majority accepts this replica as the leader.
 func (r *replica) confirmLeadership(ctx context.Context) error {
@@ -25,8 +33,8 @@ func (r *replica) confirmLeadership(ctx context.Context) error {
 	return r.waitForReadIndex(ctx)
 }
 
-func (r *replica) deleteTraces(ctx context.Context, ids []model.TraceID) (struct{}, error) {
-	return struct{}{}, r.store.Delete(ctx, ids)
+func (r *replica) deleteTraces(ctx context.Context, ids []model.TraceID) (deleteResponse, error) {
+	return deleteResponse{r.store.GetTime().UnixMicro()}, r.store.Delete(ctx, ids)
 }
 
 func (r *replica) purgeDeletedTraces(ctx context.Context, _ struct{}) ([]string, error) {
@@ -53,17 +61,22 @@ func forEachShardOf[Element any](
 	})
 }
 
-// DeleteTraces returns nil once the deletion is committed in every shard that it concerns.
+// DeleteTraces returns nil once the deletion is committed in every shard that it concerns, and logged in the bucket, if any.
 func (n *Node) DeleteTraces(ctx context.Context, ids []model.TraceID) error {
 	getID := func(id *model.TraceID) model.TraceID { return *id }
+	var mutex sync.Mutex
+	deletedAt := time.Now().UnixMicro()
 	err := forEachShardOf(ctx, n, ids, getID, func(ctx context.Context, shard int, ids []model.TraceID) error {
-		_, err := runOnLeader(ctx, n, deleteOperation, shard, ids)
+		response, err := runOnLeader(ctx, n, deleteOperation, shard, ids)
+		mutex.Lock()
+		defer mutex.Unlock()
+		deletedAt = max(deletedAt, response.DeletedAtUnixMicro)
 		return err
 	})
-	if err == nil {
-		n.logDeletion(ctx, ids)
+	if err != nil {
+		return err
 	}
-	return err
+	return n.logDeletion(ctx, deletionlog.Entry{DeletedAt: time.UnixMicro(deletedAt).UTC(), TraceIDs: ids})
 }
 
 // PurgeDeletedTraces purges every shard, also if another fails. It returns the sorted names of the nodes that did not answer.

@@ -26,7 +26,7 @@ const (
 	appendDeletionTimeout = time.Second
 	readDeletionsTimeout  = 5 * time.Second
 	// bucketDeletionTimeout bounds the delay of a deletion in an outage of the bucket.
-	bucketDeletionTimeout = 5 * time.Second
+	bucketDeletionTimeout = 10 * time.Second
 	// deletionLogMargin is how long a deletion stays in the log beyond --retention.
 	deletionLogMargin      = 48 * time.Hour
 	tombstonesPerRequest   = 1000
@@ -73,17 +73,16 @@ func (h replicaHost) LogTombstones(tombstones []catalog.Tombstone) error {
 	return h.node.appendDeletions(entries...)
 }
 
-// logDeletion copies a committed deletion to every coordinator that answers, and to the bucket.
-func (n *Node) logDeletion(ctx context.Context, ids []model.TraceID) {
+// logDeletion copies a committed deletion to every coordinator that answers, and to the bucket. The error is the bucket's.
+func (n *Node) logDeletion(ctx context.Context, entry deletionlog.Entry) (bucketErr error) {
 	bucketCtx, cancelBucket := context.WithTimeout(context.WithoutCancel(ctx), bucketDeletionTimeout)
 	defer cancelBucket()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), appendDeletionTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	entry := deletionlog.Entry{DeletedAt: time.Now().UTC(), TraceIDs: ids}
 	calls.Go(func() {
 		if err := n.store.LogDeletionInBucket(bucketCtx, n.cluster.GetTopology().ClusterID, entry, n.config.Store.Retention+deletionLogMargin); err != nil {
-			n.logger.Warn("the deletion log in the bucket was not updated", "error", err)
+			bucketErr = fmt.Errorf("the traces are deleted, but a forced recovery could undo that until the bucket has the record; repeat the deletion: %w", err)
 		}
 	})
 	for _, node := range n.cluster.GetTopology().Nodes {
@@ -94,6 +93,7 @@ func (n *Node) logDeletion(ctx context.Context, ids []model.TraceID) {
 		})
 	}
 	calls.Wait()
+	return bucketErr
 }
 
 // fetchDeletionLog does not use package peerrpc, which limits the size of a response. With an error it may return a prefix.

@@ -64,7 +64,7 @@ func (r *replica) lookUpTraces(ctx context.Context, request lookupRequest) (look
 
 // getTraces reads the pending triggers before the store, so a trace that finishes in between is in both, not neither.
 func (r *replica) getTraces(ctx context.Context, ids []model.TraceID, reserve func(int64) error) ([]model.StoredTrace, error) {
-	traces := make([]model.StoredTrace, len(ids))
+	traces, salvageErr := make([]model.StoredTrace, len(ids)), r.checkSalvageFinished()
 	for i, id := range ids {
 		if !r.store.IsDeleted(id) {
 			traces[i].Pending = r.GetTriggers(id)
@@ -76,6 +76,9 @@ func (r *replica) getTraces(ctx context.Context, ids []model.TraceID, reserve fu
 	}
 	for i := range traces {
 		traces[i].Revisions = revisions[i]
+		if salvageErr != nil && len(revisions[i]) == 0 && len(traces[i].Pending) == 0 && !r.store.IsDeleted(ids[i]) {
+			return nil, salvageErr
+		}
 	}
 	return traces, nil
 }

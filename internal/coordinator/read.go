@@ -33,7 +33,15 @@ var (
 
 func (r *replica) waitForReadIndex(ctx context.Context) error { return r.group.WaitForReadIndex(ctx) }
 
+// checkSalvageFinished must follow waitForReadIndex, and precede a read whose result says that a trace is absent.
+func (r *replica) checkSalvageFinished() error {
+	return r.store.CheckSalvageFinished(r.group.GetStatus().Term)
+}
+
 func (r *replica) searchTraces(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
+	if err := r.checkSalvageFinished(); err != nil {
+		return nil, err
+	}
 	return r.store.SearchWithin(ctx, query, r.node.config.Budget, pendingTraces{r.State})
 }
 
@@ -58,10 +66,16 @@ func (p pendingTraces) GetStatus(revisions []model.Revision) model.Status {
 }
 
 func (r *replica) getEndPosition(context.Context, struct{}) (int64, error) {
+	if err := r.checkSalvageFinished(); err != nil {
+		return 0, err
+	}
 	return r.store.GetEndPosition(), nil
 }
 
 func (r *replica) listTerms(ctx context.Context, request termsRequest) (model.TermList, error) {
+	if err := r.checkSalvageFinished(); err != nil {
+		return model.TermList{}, err
+	}
 	return r.store.ListTerms(ctx, request.Kind, request.Prefix, r.node.config.Budget)
 }
 

@@ -108,3 +108,17 @@ func (g storeGroup) GetLeadingTerm() uint64 {
 func (g storeGroup) ProposeInTerm(term uint64, command []byte) error {
 	return g.group.Propose(term, (&shard.Command{StoreCommand: command}).Encode())
 }
+
+// ConfirmStoreLocation implements store.Coordinator.
+func (h replicaHost) ConfirmStoreLocation(ctx context.Context) bool {
+	if !h.node.cluster.ConfirmStoreLocation(ctx) {
+		return false
+	}
+	hasReplica := false
+	for _, value := range h.node.replicas.Range {
+		if hasReplica = true; value.(*replica).waitForReadIndex(ctx) != nil {
+			return false
+		}
+	}
+	return hasReplica
+}

@@ -1,15 +1,24 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"sync/atomic"
 
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/system/durable"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
+
+// locationRetryFactor multiplies the maintenance interval into the delay after a failed listing in recordLocation.
+const locationRetryFactor = 30
 
 var errAccessUnchecked = errors.New("the first request to --s3-endpoint has no answer yet")
 
@@ -48,18 +57,40 @@ func (node *Node) checkBucketAccess() error {
 	return err
 }
 
-// recordLocation waits for a shard and a usable bucket, so that flags which `add` or the service has refused can be corrected.
+// recordLocation waits until the flags are proven to be the cluster's, because a record of wrong ones would refuse the correct ones.
 func (node *Node) recordLocation() error {
 	node.mutex.Lock()
-	hasShard := len(node.shards) > 0
+	shards := slices.Collect(maps.Values(node.shards))
 	node.mutex.Unlock()
-	if _, err := os.Stat(node.locationPath); !errors.Is(err, fs.ErrNotExist) || !hasShard || node.CheckBackend() != nil {
+	if _, err := os.Stat(node.locationPath); !errors.Is(err, fs.ErrNotExist) || len(shards) == 0 || node.CheckBackend() != nil {
 		return nil
+	}
+	ctx, cancel := context.WithTimeout(node.ctx, peer.GetTransferTimeout(0))
+	defer cancel()
+	if !node.coordinator.ConfirmStoreLocation(ctx) {
+		return nil
+	}
+	for _, shard := range shards {
+		if err := shard.checkOldestPackInBucket(ctx); err != nil {
+			wait.Sleep(ctx, locationRetryFactor*node.maintenanceInterval)
+			return err
+		}
 	}
 	return durable.WriteFile(node.locationPath, []byte(node.config.FormatLocation()))
 }
 
-// GetUsedLocation returns the result of Config.FormatLocation from the node's first use of a bucket, or is empty before it.
+// checkOldestPackInBucket fails if the bucket has no object of the oldest pack that is not known to be lost or removed.
+func (s *Shard) checkOldestPackInBucket(ctx context.Context) error {
+	packs := s.getCatalog().ListPacks()
+	index := slices.IndexFunc(packs, func(pack catalog.Pack) bool { return len(pack.Losses) == 0 && len(pack.Removed) == 0 })
+	bucket, isS3 := s.backend.(*s3.Backend)
+	if index < 0 || !isS3 {
+		return nil
+	}
+	return bucket.CheckPackExists(ctx, packs[index].ID)
+}
+
+// GetUsedLocation returns the result of Config.FormatLocation that recordLocation has stored, or is empty before that.
 func (node *Node) GetUsedLocation() string {
 	recorded, _ := os.ReadFile(node.locationPath)
 	return string(recorded)

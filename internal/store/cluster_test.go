@@ -43,6 +43,8 @@ type testCluster struct {
 	sequence  uint64
 	sentBytes atomic.Int64 // Between nodes, in both directions.
 
+	isLocationDisputed atomic.Bool
+
 	beforeProposal atomic.Pointer[func()] // Optional.
 	// deferredExpiries is optional. It receives the expiry commands, which then stay uncommitted beyond the timeout of their proposal.
 	deferredExpiries atomic.Pointer[chan []byte]
@@ -281,6 +283,10 @@ func (r *testReplica) ListPendingTraces(int) []model.TraceID {
 }
 
 func (*testReplica) LogTombstones([]catalog.Tombstone) error { return nil }
+
+func (r *testReplica) ConfirmStoreLocation(context.Context) bool {
+	return !r.cluster.isLocationDisputed.Load()
+}
 
 func (r *testReplica) FetchTombstones(ctx context.Context) ([]catalog.Tombstone, error) {
 	return r.node.ListDeletionsInBucket(ctx, "test")

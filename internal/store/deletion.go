@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -25,6 +26,9 @@ func (s *Shard) Delete(ctx context.Context, ids []model.TraceID) error {
 	}
 	return s.propose(ctx, catalog.EncodeDelete(ids, s.clock.getTime().UnixMicro()))
 }
+
+// GetTime returns the time that Delete would give to a tombstone now.
+func (s *Shard) GetTime() time.Time { return s.clock.getTime() }
 
 // RepeatDeletions commits those of tombstones that the shard may have lost in a forced recovery. It keeps a trace that was
 // stored after its tombstone had expired. It fails unless this node leads.

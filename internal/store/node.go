@@ -55,6 +55,8 @@ type Coordinator interface {
 	LogTombstones(tombstones []catalog.Tombstone) error
 	// FetchTombstones returns the latest deletion of each trace that the bucket or a running coordinator has logged.
 	FetchTombstones(ctx context.Context) ([]catalog.Tombstone, error)
+	// ConfirmStoreLocation reports whether every member has this node's bucket and prefix, and this node's catalogs are current.
+	ConfirmStoreLocation(ctx context.Context) bool
 }
 
 // Node holds what the shards of one coordinator share.
@@ -73,11 +75,13 @@ type Node struct {
 	// salvagePermit limits the memory of importSalvagedPages to that of one shard.
 	salvagePermit *semaphore.Weighted
 
+	deletionUploads deletionUploads
+
 	// Start sets these.
 	coordinator Coordinator
 	holders     *erasure.Cluster
 	disk        diskState
-	// locationPath is the file with the result of Config.FormatLocation from the first use of the bucket.
+	// locationPath is the file with the result of Config.FormatLocation once recordLocation has confirmed it.
 	locationPath string
 
 	// Tests replace these before Start.
@@ -131,6 +135,7 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 	}
 	if node.bucket != nil {
 		node.startPeriodicTask("check bucket access", node.maintenanceInterval, nil, node.checkBucketAccess)
+		node.startPeriodicTask("log deletions in bucket", node.maintenanceInterval, nil, node.retryDeletionUploads)
 		node.startPeriodicTask("record bucket location", node.maintenanceInterval, nil, node.recordLocation)
 		return
 	}

@@ -24,14 +24,16 @@ const (
 	salvagedDetail     = "a forced recovery lost the record of this trace, and its spans were found in the bucket"
 )
 
+var errSalvageUnfinished = errors.New("after a forced recovery only the leader has all traces, once it has imported those in the bucket")
+
 // salvager is the progress of a leader. Only the task that maintains the back end uses the fields other than finishedTerm.
 type salvager struct {
 	finishedTerm atomic.Uint64
 
 	term   uint64
 	ranges []s3.UncommittedRange // Those that remain in term.
-	// deletionTimes is nil until the first batch needs it. The times are in Unix microseconds.
-	deletionTimes map[model.TraceID]int64
+	// deletedIDs is nil until the first batch needs it.
+	deletedIDs map[model.TraceID]bool
 }
 
 // listRecoveryGaps returns the parts of the log in which a forced recovery may have lost commits. It omits one that directly follows an
@@ -67,7 +69,7 @@ func (s *Shard) salvageSegments(term uint64) error {
 		if s.group.GetLeadingTerm() != term { // The catalog has every commit of the earlier terms only if it is from this one.
 			return errNotLeading
 		}
-		s.salvager.term, s.salvager.ranges, s.salvager.deletionTimes = term, listRecoveryGaps(state, term), nil
+		s.salvager.term, s.salvager.ranges, s.salvager.deletedIDs = term, listRecoveryGaps(state, term), nil
 	}
 	for len(s.salvager.ranges) > 0 {
 		if err := bucket.Salvage(s.ctx, s.salvager.ranges[0], func(pages []segment.Page) error { return s.importSalvagedPages(term, pages) }); err != nil {
@@ -75,7 +77,7 @@ func (s *Shard) salvageSegments(term uint64) error {
 		}
 		s.salvager.ranges = s.salvager.ranges[1:]
 	}
-	s.salvager.deletionTimes = nil
+	s.salvager.deletedIDs = nil
 	s.salvager.finishedTerm.Store(term)
 	return nil
 }
@@ -86,6 +88,19 @@ func (s *Shard) waitForSalvage(ctx context.Context, term uint64) error {
 		return nil
 	}
 	return s.waitInTerm(ctx, term, func() bool { return s.salvager.finishedTerm.Load() == term })
+}
+
+// CheckSalvageFinished fails unless this replica knows that the bucket has no trace that awaits an import. term is the replica's
+// Raft term after a read index. A replica knows that if it has finished salvageSegments since the last forced recovery.
+func (s *Shard) CheckSalvageFinished(term uint64) error {
+	if s.node.bucket == nil || term < minRecoveryTermGap {
+		return nil
+	}
+	// A recovery adds minRecoveryTermGap to the survivors' term, which may be below finishedTerm.
+	if term >= s.salvager.finishedTerm.Load()+minRecoveryTermGap/2 {
+		return errSalvageUnfinished
+	}
+	return nil
 }
 
 // importSalvagedPages gives up on the traces that it cannot import in time, because the purges and the removal of expired objects wait for it.
@@ -150,23 +165,21 @@ func (s *Shard) addStoredPredecessors(pages []segment.Page) ([]segment.Page, err
 	return linked, nil
 }
 
-// prepareSalvagedPages returns one page for each trace, which is finished and has a storage loss. It omits the revisions of deleted traces,
-// because RepeatDeletions passes over an old deletion of a trace that the catalog lacks.
+// prepareSalvagedPages returns one page for each trace, which is finished and has a storage loss. It omits every trace with a logged
+// deletion, because RepeatDeletions passes over an old one, and a time in the log does not prove that a revision is newer.
 func (s *Shard) prepareSalvagedPages(pages []segment.Page) (prepared []segment.Page, err error) {
-	if s.salvager.deletionTimes == nil {
+	if s.salvager.deletedIDs == nil {
 		tombstones, err := s.node.coordinator.FetchTombstones(s.ctx)
 		if err != nil {
 			return nil, err
 		}
-		s.salvager.deletionTimes = make(map[model.TraceID]int64)
+		s.salvager.deletedIDs = make(map[model.TraceID]bool)
 		for _, tombstone := range tombstones {
-			s.salvager.deletionTimes[tombstone.TraceID] = tombstone.DeletedAtUnixMicro
+			s.salvager.deletedIDs[tombstone.TraceID] = true
 		}
 	}
 	ids, histories := groupRevisions(slices.DeleteFunc(pages, func(page segment.Page) bool {
-		deletedAt, isDeleted := s.salvager.deletionTimes[page.Header.TraceID]
-		return page.Header.Revision == discardedRevision ||
-			isDeleted && page.Header.AcceptedAtUnixMicro < deletedAt+(tombstoneLifetime-maxLeaderClockSkew).Microseconds()
+		return page.Header.Revision == discardedRevision || s.salvager.deletedIDs[page.Header.TraceID]
 	}))
 	for _, id := range ids {
 		revisions := histories[id]

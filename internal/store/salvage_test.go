@@ -136,6 +136,18 @@ func TestSegmentsInTheBucketOutliveAForcedRecovery(t *testing.T) {
 		cluster.waitForSalvage()
 		require.Equal(t, "incomplete [a again] [store]", cluster.describeHistory(model.TraceID{1}))
 	})
+	runWithCluster("DeletionWithASlowClockHolds", func(t *testing.T, cluster *historyCluster, _ bucketCluster) {
+		deletedID := model.TraceID{0xdf} // The subtests share the deletion log.
+		cluster.recoverWithoutCommitsOf(func() {
+			cluster.storeSpan(deletedID, "secret", "", true)
+			entry := deletionlog.Entry{DeletedAt: time.Now().Add(-2 * tombstoneLifetime), TraceIDs: []model.TraceID{deletedID}}
+			require.NoError(t, cluster.replicas[0].node.LogDeletionInBucket(t.Context(), "test", entry, time.Hour))
+		})
+		cluster.waitForSalvage()
+		require.Equal(t, "absent", cluster.describeHistory(deletedID))
+		require.NoError(t, cluster.getLeaderShard().CheckSalvageFinished(cluster.term+1))
+		require.Error(t, cluster.getLeaderShard().CheckSalvageFinished(cluster.term+minRecoveryTermGap-1), "after another recovery")
+	})
 	runWithCluster("OldDeletionHolds", func(t *testing.T, cluster *historyCluster, bucket bucketCluster) {
 		deletedAt, deletedID := time.Now().Add(-2*tombstoneLifetime), model.TraceID{0xde}
 		*cluster.clock = deletedAt.Add(-time.Minute).UnixMicro()

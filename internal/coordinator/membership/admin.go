@@ -58,6 +58,18 @@ func (c *Cluster) checkMemberLocation(location string) error {
 	return mismatch
 }
 
+// ConfirmStoreLocation reports whether every member answers with this node's location, in its flags and in any record.
+func (c *Cluster) ConfirmStoreLocation(ctx context.Context) bool {
+	topology := c.GetTopology()
+	if topology == nil {
+		return false
+	}
+	identities, err := callNodes[nodeIdentity](ctx, requestTimeout, c, topology.listAddresses(), identityPath, struct{}{})
+	return err == nil && !slices.ContainsFunc(identities, func(identity nodeIdentity) bool {
+		return identity.StoreLocation != c.config.StoreLocation || identity.UsedStoreLocation != c.config.StoreLocation
+	})
+}
+
 func (c *Cluster) serveIdentity(context.Context, struct{}) (nodeIdentity, error) {
 	identity := nodeIdentity{Node: c.GetSelf(), Build: c.GetBuild(), StoreLocation: c.config.StoreLocation, UsedStoreLocation: c.getUsedStoreLocation()}
 	if topology := c.GetTopology(); topology != nil {

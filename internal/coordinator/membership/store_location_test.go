@@ -58,3 +58,23 @@ func TestMemberWithAnEmptyDiskAndAnotherStoreTakesNoState(t *testing.T) {
 	f.startNodes(emptied)
 	f.waitUntil("the node with corrected flags is ready", func() bool { return emptied.CheckReady() == nil })
 }
+
+func TestStoreLocationIsConfirmedOnlyByAllMembers(t *testing.T) {
+	f := startFleet(t, 3, 3, 0)
+	f.initializeCluster(1)
+	restartWithLocation := func(location string, indexes ...int) {
+		for _, index := range indexes {
+			f.stopNodes(f.nodes[index])
+			f.nodes[index].config.StoreLocation = location
+			f.startNodes(f.nodes[index])
+		}
+	}
+	restartWithLocation("--s3-prefix=used", 0, 1)
+	require.False(t, f.nodes[0].ConfirmStoreLocation(t.Context()), "a member of an earlier release")
+	restartWithLocation("--s3-prefix=other", 2)
+	require.False(t, f.nodes[2].ConfirmStoreLocation(t.Context()), "other flags")
+	restartWithLocation("--s3-prefix=used", 2)
+	f.waitUntil("the location is confirmed", func() bool { return f.nodes[0].ConfirmStoreLocation(t.Context()) })
+	f.stopNodes(f.nodes[1])
+	require.False(t, f.nodes[0].ConfirmStoreLocation(t.Context()), "a silent member")
+}

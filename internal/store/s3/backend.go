@@ -134,6 +134,19 @@ func (b *Backend) listPackObjects(ctx context.Context, id catalog.PackID) (objec
 	return objects, err
 }
 
+// CheckPackExists fails if the bucket has no object of the pack.
+func (b *Backend) CheckPackExists(ctx context.Context, id catalog.PackID) error {
+	hasObject := false
+	err := b.listObjects(ctx, b.formatPackPrefix(id), "", func(object) bool {
+		hasObject = true
+		return false
+	})
+	if err == nil && !hasObject {
+		return fmt.Errorf("no object has the prefix %s; check --s3-bucket and --s3-prefix", b.formatPackPrefix(id))
+	}
+	return err
+}
+
 // CountMissingBytes returns zero, because a replica needs no local copy.
 func (*Backend) CountMissingBytes(*catalog.Catalog) int64 { return 0 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -35,6 +36,9 @@ func (bucket *Bucket) listKeys(ctx context.Context, prefix, endKey string) (keys
 	return keys, ctx.Err()
 }
 
+// ErrExpiredEntriesRemain means that PutDeletionEntry has stored its line, but failed to delete the expired ones.
+var ErrExpiredEntriesRemain = errors.New("expired entries remain in the deletion log of the bucket")
+
 // PutDeletionEntry stores one line of package deletionlog, and then deletes those that are older than maxAge.
 func (bucket *Bucket) PutDeletionEntry(ctx context.Context, clusterID string, line []byte, now time.Time, maxAge time.Duration) error {
 	prefix := bucket.formatDeletionPrefix(clusterID)
@@ -43,9 +47,13 @@ func (bucket *Bucket) PutDeletionEntry(ctx context.Context, clusterID string, li
 		return fmt.Errorf("put object %s: %w", key, err)
 	}
 	expiredKeys, err := bucket.listKeys(ctx, prefix, prefix+now.Add(-maxAge).UTC().Format(time.DateOnly))
-	return cmp.Or(err, forEachObject(ctx, expiredKeys, func(ctx context.Context, key string) error {
+	err = cmp.Or(err, forEachObject(ctx, expiredKeys, func(ctx context.Context, key string) error {
 		return bucket.client.RemoveObject(ctx, bucket.name, key, minio.RemoveObjectOptions{})
 	}))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrExpiredEntriesRemain, err)
+	}
+	return nil
 }
 
 // ReadDeletionEntries returns the lines of PutDeletionEntry, in any order. With an error it may return some of them.
