@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
@@ -38,4 +39,17 @@ func TestLeaderWithSlowClockDatesADeletionByTheMajority(t *testing.T) {
 func (s *Shard) purgeAfterTombstoneLifetime() error {
 	now := time.Now().Add(2 * tombstoneLifetime)
 	return s.purgeIfDueAt(now, now)
+}
+
+func TestPurgeDropsATombstoneThatIsOldByEveryClock(t *testing.T) {
+	t.Parallel()
+	cluster := startHistoryCluster(t, new(int64))
+	cluster.storeSealedSpan("a")
+	cluster.commit(catalog.EncodeDelete([]model.TraceID{historyTraceID}, time.Now().Add(-2*tombstoneLifetime).UnixMicro()))
+	shard := cluster.getLeaderShard()
+	testutil.WaitUntil(t, "the tombstone is dropped", func() bool { // A peer's answer may time out.
+		require.NoError(t, shard.purgeIfDue(time.Now()))
+		return !shard.IsDeleted(historyTraceID)
+	})
+	require.Equal(t, "absent", cluster.describeHistory(historyTraceID))
 }
