@@ -38,8 +38,6 @@ type record struct {
 	Repetitions []repetition   `json:"repetitions,omitempty"`
 	// AbsencesCheckedAt is the time of the last record that first omitted a checked absence. Earlier releases omit it.
 	AbsencesCheckedAt time.Duration `json:"absences_checked_at,omitempty"`
-	// Answers is nil if the silence of every other host is unknown. Earlier releases omit it.
-	Answers *answerRecord `json:"answers,omitempty"`
 }
 
 type recordedHost struct {
@@ -125,7 +123,6 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 		host.dueSince, host.isAwaited, host.isResponsive = now-MaxLag, false, false
 	}
 	t.restoreAbsences(last.Absences)
-	t.restoreAnswers(last.Answers)
 }
 
 // limitHistory handles a shard that had no leader for so long that the registry may have forgotten a host meanwhile. A shard that
@@ -187,14 +184,11 @@ func (t *Tracker) IsKnown(name string) bool {
 func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	h := &t.history
 	t.updateWatchRecord(now)
-	minInterval, maxInterval := minRecordInterval, maxRecordInterval
-	if !t.summary.areAllKeysReserved {
-		maxInterval = stormRecordInterval
-	}
+	minInterval := minRecordInterval
 	if h.hasJoin {
 		minInterval = min(minInterval, joinDelayPerHost*time.Duration(h.recordedCount))
 	}
-	if age := now - h.recordedAt; age < minInterval || age < maxInterval && !h.hasChanged {
+	if age := now - h.recordedAt; age < minInterval || age < maxRecordInterval && !h.hasChanged {
 		return nil
 	}
 	h.recordedAt, h.hasChanged, h.hasJoin = now, false, false
@@ -204,7 +198,7 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	if h.hasCheckedAbsence {
 		h.absencesCheckedAt, h.hasCheckedAbsence = now, false
 	}
-	next.Repetitions, next.AbsencesCheckedAt, next.Answers = h.repetitions, h.absencesCheckedAt, t.getAnswerRecord(now)
+	next.Repetitions, next.AbsencesCheckedAt = h.repetitions, h.absencesCheckedAt
 	if next.Absences, next.Conflicts = h.absences, h.conflicts; h.hasOnlyNewBuffers() {
 		next.MinBufferStart = t.options.CommittedAt
 	}

@@ -42,9 +42,6 @@ func (t *Tracker) MayHaveMissed(host *Host, overwritten model.OverwrittenTrace) 
 // MayHaveExpiredMatch reports whether host may list a record that arrived in the late window of a key that IsTriggered has forgotten.
 func (t *Tracker) MayHaveExpiredMatch(host *Host) bool {
 	recent, isRecent := t.getRecentSilence(host)
-	if recent.from == never && host.inheritedAnswerTime != never {
-		return isRecent && recent.to-host.inheritedAnswerTime > maxInheritedSilence
-	}
 	// An unknown silence includes the time without a leader, which has no bound.
 	return isRecent && (recent.from == never || recent.to-recent.from > MaxLag)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestFalseMatchesAfterAnElectionDelayNoLateSpan(t *testing.T) {
@@ -27,4 +28,15 @@ func TestFalseMatchesAfterAnElectionDelayNoLateSpan(t *testing.T) {
 	require.True(t, s.hasAllSpans(), "%q", s.history)
 	s.requireTrace(10*time.Second, "complete with 2 spans")
 	require.True(t, s.isIdle())
+}
+
+func TestFalseMatchOfAConnectedHostNeedsNoLookupAfterAnElection(t *testing.T) {
+	isControl := testutil.StartKnownIssue(t)
+	s := newScheduleWithLateSpan(t, 100*time.Second)
+	s.runUntil(90 * time.Second)
+	if !isControl {
+		s.electLeader()
+	}
+	s.runFor(time.Second)
+	require.False(t, s.tracker.MayHaveExpiredMatch(s.tracker.GetHost("c")), "known issue")
 }
