@@ -51,6 +51,7 @@ type reportedPin struct {
 	content       evidence.Content
 	release       model.Release
 	isOverwritten bool // The report has model.ReportOverwritten.
+	hasData       bool // The pin has blocks that no release has covered.
 }
 
 func describeMatch(host *feed.Host, id model.TraceID, position uint64) reportedPin {
@@ -61,7 +62,7 @@ func describePin(host *feed.Host, incarnation uint64, report *model.Report) repo
 	return reportedPin{host, incarnation, evidence.GetContent(incarnation, report), model.Release{
 		TraceID: report.TraceID, TriggerIndex: report.TriggerIndex, PinID: report.PinID, Version: report.Version,
 		Offset: report.EndOffset, Final: true,
-	}, report.Flags&model.ReportOverwritten != 0}
+	}, report.Flags&model.ReportOverwritten != 0, report.EndOffset > report.ReleasedOffset}
 }
 
 func (p *reportedPin) isMatch() bool { return p.release.PinID == 0 }
@@ -69,6 +70,13 @@ func (p *reportedPin) isMatch() bool { return p.release.PinID == 0 }
 // hasNewLoss reports whether the pin shows an overwrite that the flags of the host's part lack.
 func (p *reportedPin) hasNewLoss(flags manifest.HostFlags) bool {
 	return p.isOverwritten && flags&manifest.HostHistoryExpired == 0
+}
+
+// isCoveredByPart reports whether part has every record and span of the pin. The counts of a part with manifest.HostPinCapacity
+// include spans that no revision holds, so a pin with data must be read: its report can clear that flag.
+func (p *reportedPin) isCoveredByPart(part *manifest.Host) bool {
+	mayHoldOmittedSpans := part.Flags&manifest.HostPinCapacity != 0 && p.hasData
+	return !mayHoldOmittedSpans && p.content.IsCoveredBy(part)
 }
 
 // replacePin returns pins with pin as the only one of its host.
@@ -166,5 +174,5 @@ func (p *reportedPin) isCoveredBy(stored *manifest.Manifest) bool {
 	if index >= 0 {
 		part = &stored.Hosts[index]
 	}
-	return !p.hasNewLoss(part.Flags) && p.content.IsCoveredBy(part)
+	return !p.hasNewLoss(part.Flags) && p.isCoveredByPart(part)
 }

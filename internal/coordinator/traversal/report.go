@@ -54,7 +54,7 @@ func (f *finder) applyReminder(t *trace, pin *reportedPin) {
 	case pin.isMatch() || pin.hasNewLoss(t.evidence.Parts[index].Flags):
 		f.requireMember(t, index)
 	case pin.incarnation == m.incarnation && pin.release.PinID == m.pinID && pin.release.Version <= m.version && !m.isReleased:
-	case !content.IsCoveredBy(&t.evidence.Parts[index].Host):
+	case !pin.isCoveredByPart(&t.evidence.Parts[index].Host):
 		f.requireMember(t, index)
 	case t.isModified || t.state == stateStoring || m.isAwaited():
 		f.askMember(t, index, false) // The next revision releases the pin.
