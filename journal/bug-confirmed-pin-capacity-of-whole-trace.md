@@ -8,3 +8,12 @@
 - **Test:** `TestPinCapacityIsClearedOnlyIfEachEvictedSpanWasDelivered`.
 - **Cost:** A load decodes earlier manifests of a trace that has the entry. One more pointer for each trace.
 - **Limit:** By reading, the entry stays if the host's summary was replaced, because the counts of two summaries prove nothing. The run that was traced had no such case in its sample.
+
+## Open remainder
+
+- **Found by:** A model that tested the fixes of the core and wrote none of the code.
+- **Symptom:** With repeated late spans in outages, ring wraps and elections, whole traces still confirm the loss: up to 100 of 1,000 in the tester's runs. Two further runs had
+  at most 120 and 85 before the fix of W280, and two had at most 79 and 78 after it.
+- **Cause:** Not traced. By reading, one pin must hold every span since the first omission, so spans that several pins deliver in turn would not clear the entry.
+- **State:** No fix was attempted, for lack of time. The status errs towards `incomplete`, and no span is lost.
+- **Expected failure:** `test/knownissues/testdata/pin_capacity_after_wrap.py`.
