@@ -29,6 +29,8 @@ type deletion struct {
 	// PossibleMatches are not deleted. Whether they match depends on a redacted value, an operation that is not indexed, or unreadable spans.
 	PossibleMatches []client.TraceID    `json:"possible_matches,omitempty"`
 	Purge           *client.PurgeResult `json:"purge,omitempty"`
+	// ScanError is the message of a failed search for redacted operation names. PossibleMatches is then incomplete.
+	ScanError string `json:"scan_error,omitempty"`
 }
 
 func newDeleteCommand() (command *cobra.Command) {
@@ -46,13 +48,22 @@ func newDeleteCommand() (command *cobra.Command) {
 		if err == nil && !result.DryRun {
 			err = result.deleteTraces(ctx, s.client, shouldPurge)
 		}
-		if err != nil {
+		var scanErr error
+		if result.ScanError != "" {
+			scanErr = errors.New(result.ScanError)
+		}
+		if err != nil && scanErr != nil {
+			return errors.Join(err, scanErr)
+		} else if err != nil {
 			return err
 		}
 		err = s.printResult(result, func() error {
 			_, err := fmt.Fprint(s.output, result.formatText())
 			return err
 		})
+		if scanErr != nil {
+			return errors.Join(err, scanErr)
+		}
 		if count := len(result.PossibleMatches); err == nil && count > 0 && !result.DryRun {
 			return fmt.Errorf("%d traces may match and remain, because a value is redacted or an operation is not indexed, or a trace is too large "+
 				"to read under --memory-limit: select them by another filter, or delete them by ID", count)
@@ -118,6 +129,10 @@ func (d *deletion) selectTraces(ctx context.Context, s *session, query client.Qu
 	}
 	certain, possible, err := selectByQuery(ctx, s.client, query, progressOutput)
 	d.TraceIDs, d.PossibleMatches = append(d.TraceIDs, certain...), possible
+	if errors.Is(err, errOperationScan) {
+		d.ScanError = err.Error()
+		return nil
+	}
 	return err
 }
 
@@ -146,7 +161,7 @@ func (d *deletion) formatText() string {
 	switch {
 	case d.DryRun:
 		fmt.Fprintf(&text, "Traces that would be deleted: %d.\n", len(d.TraceIDs))
-	case len(d.PossibleMatches) > 0:
+	case len(d.PossibleMatches) > 0 || d.ScanError != "":
 		fmt.Fprintf(&text, "Deleted traces: %d. The deletion is not complete.\n", len(d.TraceIDs))
 	case d.Purge != nil:
 		fmt.Fprintf(&text, "Deleted traces: %d. %s\n", len(d.TraceIDs), describePurge(*d.Purge))

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -143,6 +144,9 @@ type traceSelector struct {
 	scannedCount, reachedUnixMicro atomic.Int64
 }
 
+// errOperationScan marks a result of selectByQuery that has all certain matches, but may lack possible matches.
+var errOperationScan = errors.New("the search for redacted operation names failed, so more traces may match and remain")
+
 // selectByQuery returns the sorted IDs of the matches, and of the traces that may match. It reports a long scan to progressOutput.
 func selectByQuery(ctx context.Context, apiClient *client.Client, query client.Query, progressOutput io.Writer) (certain, possible []client.TraceID, err error) {
 	s := traceSelector{client: apiClient, levels: make(map[client.TraceID]matchLevel)}
@@ -165,10 +169,14 @@ func selectByQuery(ctx context.Context, apiClient *client.Client, query client.Q
 	// Status 400 may mean that a key is not indexed. The scan reports any other invalid filter again.
 	if len(s.filter) > 0 && (err == nil || client.HasStatus(err, http.StatusBadRequest)) {
 		query.Attributes = nil
-		err = s.scanTraces(ctx, query, progressOutput, s.filter.matchTrace)
+		if err = s.scanTraces(ctx, query, progressOutput, s.filter.matchTrace); err != nil {
+			err = fmt.Errorf("read the spans of stored traces, before any deletion: %w", err)
+		}
 	}
 	if err == nil && query.Operation != "" {
-		err = s.scanForOperation(ctx, query, progressOutput)
+		if err = s.scanForOperation(ctx, query, progressOutput); err != nil {
+			err = fmt.Errorf("%w: %w", errOperationScan, err)
+		}
 	}
 	for id, level := range s.levels {
 		if level == matchCertain {
@@ -225,10 +233,7 @@ func (s *traceSelector) scanTraces(ctx context.Context, query client.Query, prog
 			batches.Go(func() error { return s.scanBatch(batchCtx, ids, matchTrace, matchCertain) })
 		}
 	})
-	if err = cmp.Or(batches.Wait(), err); err != nil {
-		return fmt.Errorf("read the spans of stored traces, before any deletion: %w", err)
-	}
-	return nil
+	return cmp.Or(batches.Wait(), err)
 }
 
 func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID, matchTrace traceMatcher, maxLevel matchLevel) error {
