@@ -6,3 +6,4 @@
 - **Fix:** If those give no safe layout, it uses all that are above the reserve for the Raft log. A coordinator now reports that state too.
 - **Test:** `TestPurgeUsesTheSpaceBelowMinFreeDisk`.
 - **Cost:** The old and the new fragments of a blob briefly share the space below `--min-free-disk`.
+- **Regression:** [H281](bug-purge-fills-low-disks.md). The purge still fails if its rewrites do not fit above the log reserve.

@@ -3,10 +3,12 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
 const (
@@ -22,6 +24,8 @@ type diskState struct {
 	freeBytes   atomic.Int64
 	isLow       atomic.Bool // Free space is below the reserve, which is for the triggers already accepted.
 	isExhausted atomic.Bool // It takes no more span data.
+	// pendingBytes is the size of the fragment files that reserveFileSpace has admitted and that are still being written.
+	pendingBytes atomic.Int64
 }
 
 func (d *diskState) hasSpace() bool { return !d.isExhausted.Load() }
@@ -39,13 +43,36 @@ func (s *Shard) HasCapacity() bool {
 	return !s.capacity.disk.isLow.Load() && !s.capacity.voterDiskLow.Load() && !s.capacity.overSizeCap.Load() && s.CheckBackend() == nil
 }
 
+func (node *Node) getReserves(usage filesystem.Usage) (reserve, logReserve int64) {
+	reserve = cmp.Or(node.config.MinFreeDiskBytes, min(usage.TotalBytes/defaultReserveDivisor, maxDefaultReserve))
+	return reserve, min(reserve/logReserveDivisor, maxLogReserve)
+}
+
+// reserveFileSpace fails unless the log reserve remains after a write of byteCount and the concurrent ones. It measures the disk
+// itself, because several shards can write whole fragments between two periodic checks.
+func (node *Node) reserveFileSpace(directory string, byteCount int64) (release func(), err error) {
+	// The addition precedes the measurement, so each earlier write is in pendingBytes, in usage, or in both.
+	pendingBytes := node.disk.pendingBytes.Add(byteCount)
+	release = func() { node.disk.pendingBytes.Add(-byteCount) }
+	usage, err := node.measureDisk(directory)
+	if _, logReserve := node.getReserves(usage); err == nil && usage.FreeBytes-pendingBytes < logReserve {
+		err = fmt.Errorf("the disk has %d free bytes, of which %d are reserved for the Raft log, and fragments need %d: free disk space",
+			usage.FreeBytes, logReserve, pendingBytes)
+	}
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
 func (node *Node) measureFreeSpace(directory string, state *diskState) error {
 	usage, err := node.measureDisk(directory)
 	if err == nil {
-		reserve := cmp.Or(node.config.MinFreeDiskBytes, min(usage.TotalBytes/defaultReserveDivisor, maxDefaultReserve))
+		reserve, logReserve := node.getReserves(usage)
 		state.freeBytes.Store(usage.FreeBytes)
 		state.isLow.Store(usage.FreeBytes < reserve)
-		state.isExhausted.Store(usage.FreeBytes < min(reserve/logReserveDivisor, maxLogReserve))
+		state.isExhausted.Store(usage.FreeBytes < logReserve)
 	}
 	return err
 }

@@ -92,7 +92,7 @@ func TestStartCountsCorruptionButNoInterruptedWrite(t *testing.T) {
 
 func TestPurgeUsesTheSpaceBelowMinFreeDisk(t *testing.T) {
 	t.Parallel()
-	const reserveBytes = 8000
+	const reserveBytes = 80_000
 	cluster := startClusterInZones(t, Config{MinFreeDiskBytes: reserveBytes}, useSmallBlobs, make([]string, 6)...)
 	revisions := newTraceGenerator(largeBlockBytes).generateTraces(2)
 	cluster.storeSegments(2, revisions...)
@@ -108,6 +108,34 @@ func TestPurgeUsesTheSpaceBelowMinFreeDisk(t *testing.T) {
 	require.NoError(t, shard.Delete(t.Context(), listTraceIDs(revisions[:1])))
 	_, err := shard.Purge(t.Context())
 	require.NoError(t, err)
+	require.False(t, bytes.Contains(lifecycleFixture{}.readStoredBytes(cluster), revisions[0].Data[0].Blocks[:16]))
+	cluster.requireStored(revisions[1:])
+}
+
+func TestPurgeKeepsTheLogReserve(t *testing.T) {
+	t.Parallel()
+	const reserveBytes = 80_000
+	cluster := startClusterInZones(t, Config{MinFreeDiskBytes: reserveBytes}, useSmallBlobs, make([]string, 6)...)
+	revisions := newTraceGenerator(largeBlockBytes).generateTraces(2)
+	cluster.storeSegments(2, revisions...)
+	shard := cluster.getLeaderShard()
+	require.NotEmpty(t, shard.getCatalog().ListBlobs())
+	for _, node := range cluster.nodes {
+		node.freeBytes.Store(reserveBytes/logReserveDivisor + 1)
+	}
+	testutil.WaitUntil(t, "all disks are low", func() bool { return shard.node.holders.CountWritable() == 0 })
+	require.NoError(t, shard.Delete(t.Context(), listTraceIDs(revisions[:1])))
+	_, err := shard.Purge(t.Context())
+	require.Error(t, err)
+	cluster.requireStored(revisions[1:])
+
+	for _, node := range cluster.nodes {
+		node.freeBytes.Store(reserveBytes - 1)
+	}
+	testutil.WaitUntil(t, "a purge succeeds", func() bool {
+		_, err := shard.Purge(t.Context())
+		return err == nil
+	})
 	require.False(t, bytes.Contains(lifecycleFixture{}.readStoredBytes(cluster), revisions[0].Data[0].Blocks[:16]))
 	cluster.requireStored(revisions[1:])
 }

@@ -125,6 +125,9 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 		GetTopology: coordinator.GetStorageTopology, MinParity: node.config.Parity, MinSlowDelay: node.minSlowDelay, MemoryLimitBytes: node.config.MemoryLimitBytes,
 		Disk: &fragment.Disk{
 			Directory: directory, ScrubReader: node.scrubReader, HasSpace: node.disk.hasSpace, Logger: node.logger, CorruptBytes: node.metrics.corruptBytes,
+			ReserveSpace: func(byteCount int64) (func(), error) {
+				return node.reserveFileSpace(filepath.Dir(directory), byteCount)
+			},
 		},
 	})
 	checkDisk := func() error { return node.measureFreeSpace(filepath.Dir(directory), &node.disk) }

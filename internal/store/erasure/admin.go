@@ -66,7 +66,7 @@ func (s *Shard) eraseData(ctx context.Context, blob catalog.Blob, erased catalog
 	placement, writable := s.cluster.listWritable()
 	nodes := placement.withParityOf(blob.Layout).completeLayout(make([]string, blob.DataCount), blob.DataCount, writable)
 	if nodes == nil { // The rewrite frees its earlier files, so it may use the space below --min-free-disk.
-		placement, writable = s.cluster.listResponsive(func(status nodeStatus) bool { return status.IsDiskFull })
+		placement, writable = s.cluster.listResponsive(func(status nodeStatus) bool { return status.IsDiskLow && !status.CanUseReserve })
 		nodes = placement.withParityOf(blob.Layout).completeLayout(make([]string, blob.DataCount), blob.DataCount, writable)
 	}
 	if nodes == nil {

@@ -30,7 +30,9 @@ type statusRequest struct {
 
 type nodeStatus struct {
 	Incarnation, DamageCount uint64
-	IsDiskLow, IsDiskFull    bool
+	IsDiskLow                bool
+	// CanUseReserve says that the node has space above its log reserve, and refuses a fragment file that exceeds it. Earlier releases do not.
+	CanUseReserve bool
 	// ConfirmedShards lists the shards whose leader, on this node, has found all fragments of the sender intact.
 	ConfirmedShards []int
 }
@@ -49,7 +51,7 @@ func (c *Cluster) serveStatus(_ context.Context, request statusRequest) (nodeSta
 	if !c.placement.isMember(request.Name) {
 		c.addNodeLocked(request.Name, request.Address).lastSeenAt = time.Now()
 	}
-	status := nodeStatus{Incarnation: c.incarnation, DamageCount: c.Disk.GetDamageCount(), IsDiskLow: c.IsDiskLow(), IsDiskFull: !c.Disk.HasSpace()}
+	status := nodeStatus{Incarnation: c.incarnation, DamageCount: c.Disk.GetDamageCount(), IsDiskLow: c.IsDiskLow(), CanUseReserve: c.Disk.HasSpace()}
 	for shard := range c.shards {
 		if shard.confirmsFragments(request.Name, request.Incarnation) {
 			status.ConfirmedShards = append(status.ConfirmedShards, shard.Number)

@@ -42,7 +42,9 @@ type Disk struct {
 	Directory   string
 	ScrubReader scrub.Reader
 	// HasSpace reports whether the disk can take data without endangering the Raft log.
-	HasSpace     func() bool
+	HasSpace func() bool
+	// ReserveSpace fails if a new file of byteCount would endanger the Raft log. The caller calls release after the write.
+	ReserveSpace func(byteCount int64) (release func(), err error)
 	Logger       *slog.Logger
 	CorruptBytes prometheus.Counter
 
@@ -85,6 +87,11 @@ func (d *Disk) writePiece(header *Header, parts ...[]byte) error {
 
 // putFile makes a new file durable. The erased parts of content take no disk space.
 func (d *Disk) putFile(key Key, content []byte) error {
+	release, err := d.ReserveSpace(int64(len(content)))
+	if err != nil {
+		return err
+	}
+	defer release()
 	return d.writeFile(key, 0, func(file *os.File) error { return filesystem.WriteSparse(file, content) })
 }
 
