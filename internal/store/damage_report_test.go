@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/localcluster/testserver"
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
@@ -90,14 +91,20 @@ func TestStartCountsCorruptionButNoInterruptedWrite(t *testing.T) {
 	}
 }
 
-func TestPurgeUsesTheSpaceBelowMinFreeDisk(t *testing.T) {
-	t.Parallel()
-	const reserveBytes = 80_000
+// storeBlobWithReserve starts six nodes with reserveBytes as --min-free-disk, and stores two traces in a blob.
+func storeBlobWithReserve(t *testing.T, reserveBytes int64) (*testCluster, *Shard, []model.Revision) {
 	cluster := startClusterInZones(t, Config{MinFreeDiskBytes: reserveBytes}, useSmallBlobs, make([]string, 6)...)
 	revisions := newTraceGenerator(largeBlockBytes).generateTraces(2)
 	cluster.storeSegments(2, revisions...)
 	shard := cluster.getLeaderShard()
 	require.NotEmpty(t, shard.getCatalog().ListBlobs())
+	return cluster, shard, revisions
+}
+
+func TestPurgeUsesTheSpaceBelowMinFreeDisk(t *testing.T) {
+	t.Parallel()
+	const reserveBytes = 80_000
+	cluster, shard, revisions := storeBlobWithReserve(t, reserveBytes)
 	cluster.nodes[5].stop() // It then reports no state between a free and a full disk.
 	cluster.nodes[5].freeBytes.Store(0)
 	cluster.nodes[5].start()
@@ -115,11 +122,7 @@ func TestPurgeUsesTheSpaceBelowMinFreeDisk(t *testing.T) {
 func TestPurgeKeepsTheLogReserve(t *testing.T) {
 	t.Parallel()
 	const reserveBytes = 80_000
-	cluster := startClusterInZones(t, Config{MinFreeDiskBytes: reserveBytes}, useSmallBlobs, make([]string, 6)...)
-	revisions := newTraceGenerator(largeBlockBytes).generateTraces(2)
-	cluster.storeSegments(2, revisions...)
-	shard := cluster.getLeaderShard()
-	require.NotEmpty(t, shard.getCatalog().ListBlobs())
+	cluster, shard, revisions := storeBlobWithReserve(t, reserveBytes)
 	for _, node := range cluster.nodes {
 		node.freeBytes.Store(reserveBytes/logReserveDivisor + 1)
 	}
