@@ -25,3 +25,12 @@ A regression of the fix of [W142](bug-match-after-unknown-silence.md).
 | Only the second queue | The regression | 4 | 3 | 2,040 and 3,556 |
 
 Six of those ten runs logged every 500th lookup of an unknown key. Five logged none after the election. In the sixth, one coordinator made about 6,500; the cause was not found.
+
+**Accepted traces in overload.** `storm.yaml` at 260,000/s starts seconds after the cluster's first election. A dedicated machine ran three builds in turn, three times.
+The last build always ran directly after the second, so the order may account for part of the difference.
+
+| Build | Accepted storm traces that are `incomplete` | Goodput, thousands |
+|---|---|---|
+| `1a1b108`, before the fix of W142 | 27,267; 8,267; 191 | 90; 120; 139 |
+| `3cf7c90` | 27,941; 15,648; 8,628 | 78; 116; 130 |
+| `3cf7c90` with no lookup for an unknown silence | 836; 1,756; 360 | 108; 138; 137 |

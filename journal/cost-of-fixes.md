@@ -225,6 +225,29 @@ Each run had `benchmarks`, `production.yaml` and two storms with a drain of 8 s.
 | | With ten rules | 0.233; 0.247; 0.233 | 0.253; 0.263; 0.237 |
 | Go library, CPU ns per span | `Start`, 1 goroutine | 941; 891; 821 | 1,180; 1,023; 979 |
 
+## Storms and the Go library, at `0433d8d`
+
+Each run had `production.yaml`, two storms and `benchmarks -only library`. All were valid, with no violation.
+
+| Scenario | Measure | `f6c4e16` | `0433d8d` |
+|---|---|---|---|
+| All | Wait for the hypervisor's CPUs, s | 63; 114; 18 | 26; 7; 3 |
+| `production.yaml` | Whole but `incomplete` | 0; 0; 0 | 1; 1; 1 |
+| | Coordinator CPU per trace, µs | 62; 60; 60 | 78; 76; 75 |
+| | Agent cores | 6.13; 5.88; 5.89 | 6.90; 6.87; 6.69 |
+| | Coordinator RSS, MB | 1,297; 1,271; 1,343 | 1,454; 1,453; 1,461 |
+| | Pin p99, ms | 262; 262; 262 | 273; 268; 268 |
+| `storm.yaml`, 260,000/s | Goodput | 130,560; 139,567; 170,049 | 96,129; 113,421; 125,382 |
+| | Accepted storm traces that are whole, % | 99.75; 99.998; 99.99 | 98.13; 98.50; 98.80 |
+| | Rare name complete, % | 99.50; 99.97; 99.99 | 97.92; 97.62; 98.11 |
+| | Coordinator CPU per trace, µs | 57; 56; 51 | 86; 76; 71 |
+| `storm.yaml`, 120,000/s | Complete | All; all; all | All; all; all |
+| | Coordinator CPU per trace, µs | 42; 47; 43 | 54; 54; 52 |
+| | Coordinator RSS, MB | 961; 1,066; 965 | 1,306; 1,293; 1,325 |
+| Go library, CPU ns per span | `Start`, 1 goroutine | 796; 1,091; 896 | 1,205; 988; 1,120 |
+
+An earlier comparison, with `c619c38`, waited 11 to 713 s per run for the hypervisor, and four of its six storms were invalid. Its `production.yaml` took 61, 70 and 77 µs per trace at `f6c4e16`, and 89, 85 and 76 µs with the fixes.
+
 ## Not measured
 
-The mixed fleet at 150,000/s, storms of 60 s, OTLP over HTTP, the history of a buffer, export, reads and a fleet of machines.
+The mixed fleet at 150,000/s, storms of 60 s, OTLP over HTTP, the hooks on each HTTP request of the clients, the history of a buffer, export, reads and a fleet of machines.
