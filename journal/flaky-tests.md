@@ -18,6 +18,11 @@ a bubble with `GOMAXPROCS=1`, and the linter forbids `synctest.Test`. The detect
 A wrong guess was that a timer spins in `TestSessionsLeaveASlowGatewayWithinTwoSeconds`. It simulates 208 s of 30 links with their probes and keepalives.
 It took 4.2 s with one processor, 10.5 s with 8, and 16 s with 32 on 8 shared cores.
 
+## Smoke scenarios on 2 cores
+
+In one run of the README's command on 2 cores of a busy machine, `TestSimulatorChecksAndSamplesDuringASoak` and `TestSimulatorMergesTheResultsOfThreeMachines` had triggers refused as overload. Every other test passed.
+A guess was that `test/plugins`, which runs beside them, starves them. On 2 cores of a quiet machine they passed in three runs with that package beside them, and in three with a lock that delayed it, so the lock was not kept.
+
 ## Other causes
 
 | Test | Cause | Change |
