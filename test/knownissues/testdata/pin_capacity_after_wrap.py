@@ -8,7 +8,19 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BUG, CORRECT, INTERNAL, IS_CONTROL, add_payload, create_span, create_trace_id, describe_trace, list_span_ids, run_script, start_cluster
+from harness import (
+    BUG,
+    CORRECT,
+    INTERNAL,
+    IS_CONTROL,
+    add_payload,
+    create_span,
+    create_trace_id,
+    describe_trace,
+    list_span_ids,
+    run_script,
+    start_cluster,
+)
 
 TRACE_COUNT, ROUND_COUNT, SEED = 1000, 3, 2
 
@@ -22,7 +34,10 @@ def check_pin_capacity():
         expected = {root["traceId"]: {root["spanId"]} for root in roots}
 
         def export_late_spans(share, byte_count):
-            spans = [add_payload(create_span(root["traceId"], "late", root, INTERNAL), byte_count) for root in generator.sample(roots, int(TRACE_COUNT * share))]
+            spans = [
+                add_payload(create_span(root["traceId"], "late", root, INTERNAL), byte_count)
+                for root in generator.sample(roots, int(TRACE_COUNT * share))
+            ]
             for offset in range(0, len(spans), 100):
                 cluster.export_spans(0, spans[offset : offset + 100])
             for span in spans:
@@ -45,8 +60,14 @@ def check_pin_capacity():
                     export_late_spans(generator.choice([0, 0.3, 1]), 100)
                 cluster.wait_until_ready()
             time.sleep(25)
-            whole = [trace for trace in pool.map(cluster.wait_for_finished_trace, expected) if list_span_ids(trace) == expected[trace["trace_id"]]]
-            if listed := [trace for trace in whole if any(entry["reason"] == "pin_capacity" for entry in trace["missing"])]:
+            whole = [
+                trace
+                for trace in pool.map(cluster.wait_for_finished_trace, expected)
+                if list_span_ids(trace) == expected[trace["trace_id"]]
+            ]
+            if listed := [
+                trace for trace in whole if any(entry["reason"] == "pin_capacity" for entry in trace["missing"])
+            ]:
                 return BUG, f"{len(listed)} of {len(whole)} whole traces list pin_capacity: {describe_trace(listed[0])}"
         return CORRECT, "no whole trace lists pin_capacity"
 
