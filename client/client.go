@@ -65,7 +65,34 @@ func (c *Client) Close() { c.HTTPClient.CloseIdleConnections() }
 // Trigger returns nil once the trigger is durably accepted. After status 429 or 400 it is not recorded.
 // After any other error the outcome is unknown and a retry is safe.
 func (c *Client) Trigger(ctx context.Context, id TraceID, name string) error {
-	return c.callJSON(ctx, http.MethodPost, "/api/v1/triggers", map[string]string{"trace_id": id.String(), "name": name}, nil)
+	_, err := c.SubmitTrigger(ctx, TriggerRequest{TraceID: id, Name: name})
+	return err
+}
+
+// TriggerID identifies a trigger among those of one trace.
+type TriggerID = model.TriggerID
+
+// NewTriggerID returns a random TriggerID.
+func NewTriggerID() TriggerID { return model.NewTriggerID() }
+
+// TriggerRequest is a trigger to submit.
+type TriggerRequest struct {
+	TraceID TraceID `json:"trace_id"`
+	Name    string  `json:"name"`
+	// ID is optional. A retry with the same ID counts as the same trigger, so it cannot change the status of the trace.
+	ID TriggerID `json:"trigger_id,omitempty"`
+}
+
+// TriggerResult describes an accepted trigger.
+type TriggerResult struct {
+	// Stored says that the spans which the agents held are durable. Otherwise only the trigger is durable so far.
+	Stored bool `json:"stored"`
+}
+
+// SubmitTrigger is Trigger with an ID and a result.
+func (c *Client) SubmitTrigger(ctx context.Context, request TriggerRequest) (result TriggerResult, err error) {
+	err = c.callJSON(ctx, http.MethodPost, "/api/v1/triggers", request, &result)
+	return result, err
 }
 
 // CheckReady returns nil if the node is caught up and connected.

@@ -45,6 +45,7 @@ type Page struct {
 type Summary struct {
 	TraceID       TraceID   `json:"trace_id"`
 	Status        string    `json:"status"`
+	Gap           string    `json:"gap,omitempty"`
 	ConfirmedLoss bool      `json:"confirmed_loss"`
 	HasError      bool      `json:"has_error"`
 	AcceptedAt    time.Time `json:"accepted_at"`

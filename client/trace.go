@@ -18,6 +18,13 @@ const (
 	StatusIncomplete = "incomplete"
 )
 
+// The values of Trace.Gap.
+const (
+	GapNone      = "none"      // No record refers to anything absent.
+	GapSuspected = "suspected" // A record refers to something absent.
+	GapConfirmed = "confirmed" // A record proves the loss of a span.
+)
+
 // The values of Missing.Reason for a structural gap. docs/completeness.md lists the other reasons.
 const (
 	ReasonParentNotFound = "parent_not_found"
@@ -40,6 +47,12 @@ type Trace struct {
 	Evidence  string  `json:"evidence"`  // "exact" or "inferred".
 	Revision  int     `json:"revision"`  // Zero until something is stored.
 	Broadcast bool    `json:"broadcast"` // Breadcrumbs alone did not prove the set of hosts.
+	// Gap says what the trace's own records show, whatever the rest of the fleet does. It is empty while Deferred is set.
+	Gap string `json:"gap,omitempty"`
+	// Deferred says that the hosts have pinned the trace, and that its collection has not been granted yet.
+	Deferred bool `json:"deferred,omitempty"`
+	// GrantedAt is the time at which the collection of a deferred trace was granted. It is zero for any other trace.
+	GrantedAt time.Time `json:"granted_at,omitzero"`
 	// FinishedAt is the time of the latest revision. It is zero while the trace is collecting.
 	FinishedAt time.Time `json:"finished_at,omitzero"`
 	// FirstFinishedAt is the time at which the trace last stopped collecting. It is zero if FinishedAt is.
@@ -110,6 +123,8 @@ type Missing struct {
 	Reason    string `json:"reason"`
 	Confirmed bool   `json:"confirmed"` // A stored record proves that spans of this host are absent.
 	Detail    string `json:"detail"`
+	// Unverified says that no record of the trace refers to the host, which only cannot prove that it had no span.
+	Unverified bool `json:"unverified,omitempty"`
 	// SpanID is the stored span whose parent (ReasonParentNotFound) or callee (ReasonCallUnresolved) is absent, as 16
 	// hexadecimal digits.
 	SpanID string `json:"span_id,omitempty"`

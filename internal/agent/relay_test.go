@@ -36,7 +36,9 @@ func TestRelayedTriggerEndsWithItsContext(t *testing.T) {
 	second := startAgent(t, config)
 	ctx, cancel := context.WithCancel(t.Context())
 	outcomes := make(chan model.Outcome, 1)
-	go func() { outcomes <- first.submitTrigger(ctx, otlptest.NewTraceID(1), "slow", 0) }()
+	go func() {
+		outcomes <- first.submitTrigger(ctx, model.TriggerRequest{TraceID: otlptest.NewTraceID(1), Name: "slow"})
+	}()
 	testutil.WaitUntil(t, "the successor has the trigger", func() bool { return second.uplink.GetStatus().PendingTriggerCount == 1 })
 	cancel()
 	require.Equal(t, model.OutcomeUnknown, <-outcomes)
@@ -50,7 +52,7 @@ func TestRelayedTriggerHasTheAgeOfItsInterruptedAttempt(t *testing.T) {
 	defer listener.Close()
 	first, startedAt := startAgent(t, config), time.Now()
 	first.config.BufferDirectory = relayDirectory // The test receives the call in place of the successor.
-	go first.submitTrigger(t.Context(), otlptest.NewTraceID(1), "slow", 0)
+	go first.submitTrigger(t.Context(), model.TriggerRequest{TraceID: otlptest.NewTraceID(1), Name: "slow"})
 	testutil.WaitUntil(t, "the trigger is pending", func() bool { return first.uplink.GetStatus().PendingTriggerCount == 1 })
 	startAgent(t, config)
 	conn, err := listener.AcceptUnix()

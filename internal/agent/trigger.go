@@ -10,22 +10,22 @@ import (
 )
 
 // submitHTTPTrigger refuses a trigger if too many HTTP requests already wait for their outcome.
-func (a *Agent) submitHTTPTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
+func (a *Agent) submitHTTPTrigger(ctx context.Context, request model.TriggerRequest) model.Outcome {
 	outcome := model.OutcomeOverloaded
-	if !connlimit.SuspendConnection(ctx, name, func() { outcome = a.submitTrigger(ctx, id, name, 0) }) {
-		a.uplink.CountRefusal(name)
+	if !connlimit.SuspendConnection(ctx, request.Name, func() { outcome = a.submitTrigger(ctx, request) }) {
+		a.uplink.CountRefusal(request.Name)
 	}
 	return outcome
 }
 
 // submitTrigger waits for the outcome of a trigger, which is model.OutcomeUnknown if ctx ends first. A successor repeats a
-// trigger that the takeover interrupted. age is model.TriggerRequest.Age.
-func (a *Agent) submitTrigger(ctx context.Context, id model.TraceID, name string, age time.Duration) model.Outcome {
+// trigger that the takeover interrupted.
+func (a *Agent) submitTrigger(ctx context.Context, request model.TriggerRequest) model.Outcome {
 	outcomes, startedAt := make(outcomeChannel, 1), time.Now()
 	// An HTTP server reads the connection while its handler runs, so the connection does not show that the trigger waits.
 	releaseGate := a.pipeline.gate.Hold()
 	connlimit.ExemptConnection(ctx)
-	isSubmitted := a.runAsOwner(func() { a.uplink.SubmitTriggers(outcomes, []model.TriggerRequest{{TraceID: id, Name: name, Age: age}}) })
+	isSubmitted := a.runAsOwner(func() { a.uplink.SubmitTriggers(outcomes, []model.TriggerRequest{request}) })
 	releaseGate()
 	if isSubmitted {
 		select {
@@ -37,11 +37,11 @@ func (a *Agent) submitTrigger(ctx context.Context, id model.TraceID, name string
 			return model.OutcomeUnknown
 		}
 	}
-	if isSubmitted || age > 0 {
-		age += time.Since(startedAt)
+	if isSubmitted || request.Age > 0 {
+		request.Age += time.Since(startedAt)
 	}
-	result, err := a.relayCall(ctx, &takeover.Call{Trigger: &takeover.Trigger{TraceID: id, Name: name, Age: age}})
-	if err != nil || isSubmitted && result.Outcome != model.OutcomeAccepted {
+	result, err := a.relayCall(ctx, &takeover.Call{Trigger: &takeover.Trigger{ID: request.ID, TraceID: request.TraceID, Name: request.Name, Age: request.Age}})
+	if err != nil || isSubmitted && !result.Outcome.IsAccepted() {
 		return model.OutcomeUnknown // An attempt may have been recorded.
 	}
 	return result.Outcome

@@ -25,7 +25,7 @@ const (
 
 // Backend is the coordinator. An error from a read means that a shard cannot answer.
 type Backend interface {
-	SubmitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome
+	SubmitTrigger(ctx context.Context, request model.TriggerRequest) model.Outcome
 	// ForEachTrace calls visit in the order of ids, and returns its first error.
 	ForEachTrace(ctx context.Context, ids []model.TraceID, visit func(model.TraceID, model.StoredTrace) error) error
 	Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error)

@@ -18,7 +18,8 @@ func newTriggerCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := s.client.Trigger(ctx, id, name); err != nil {
+		result, err := s.client.SubmitTrigger(ctx, client.TriggerRequest{TraceID: id, Name: name})
+		if err != nil {
 			return err
 		}
 		if wait {
@@ -27,8 +28,12 @@ func newTriggerCommand() *cobra.Command {
 			}
 			return nil
 		}
-		return s.printResult(map[string]any{"trace_id": id, "status": "accepted"}, func() error {
-			_, err := fmt.Fprintf(s.output, "Trigger %q accepted for trace %s.\n", name, id)
+		return s.printResult(map[string]any{"trace_id": id, "status": "accepted", "stored": result.Stored}, func() error {
+			note := ""
+			if !result.Stored {
+				note = " Its spans are not stored yet."
+			}
+			_, err := fmt.Fprintf(s.output, "Trigger %q accepted for trace %s.%s\n", name, id, note)
 			return err
 		})
 	})

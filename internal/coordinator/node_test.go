@@ -19,7 +19,7 @@ func TestEveryNodeServesTriggersSearchesAndDeletions(t *testing.T) {
 		expectedIDs = append(expectedIDs, otlptest.NewTraceID(index+1))
 		host.ExportSpan(inprocess.NewSpan(index+1, "root", 1, 0))
 		testutil.WaitUntil(t, "the trigger is accepted", func() bool {
-			return node.SubmitTrigger(t.Context(), expectedIDs[index], "manual") == model.OutcomeAccepted
+			return node.SubmitTrigger(t.Context(), model.TriggerRequest{TraceID: expectedIDs[index], Name: "manual"}) == model.OutcomeAccepted
 		})
 		cluster.WaitForTrace(index+1, "complete [root] []")
 	}

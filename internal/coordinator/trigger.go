@@ -47,17 +47,17 @@ func (r *replica) submitTrigger(ctx context.Context, trigger clientTrigger) (mod
 }
 
 // SubmitTrigger submits a trigger that has no origin host to the leader of its shard.
-func (n *Node) SubmitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
+func (n *Node) SubmitTrigger(ctx context.Context, request model.TriggerRequest) model.Outcome {
 	topology := n.cluster.GetTopology()
 	if topology == nil {
 		return model.OutcomeUnknown
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
-	trigger := clientTrigger{model.TriggerRequest{TraceID: id, Name: name}, n.cluster.GetSelf().Name}
-	outcome, repeated, err := triggerOperation.run(ctx, n, id.Shard(len(topology.Shards)), trigger)
+	trigger := clientTrigger{request, n.cluster.GetSelf().Name}
+	outcome, repeated, err := triggerOperation.run(ctx, n, request.TraceID.Shard(len(topology.Shards)), trigger)
 	// A refusal promises that the trigger was not recorded, which an earlier attempt may have done.
-	if err != nil || repeated && outcome != model.OutcomeAccepted {
+	if err != nil || repeated && !outcome.IsAccepted() {
 		return model.OutcomeUnknown
 	}
 	return outcome

@@ -29,6 +29,23 @@ func (status Status) String() string {
 	}
 }
 
+// Gap says what the records of a trace show, whatever the rest of the fleet does. Its values are stored, and ordered by certainty.
+type Gap uint8
+
+const (
+	// GapUnknown says that the trace has no revision yet. In a Query it matches every trace.
+	GapUnknown Gap = iota
+	// GapNone says that no record refers to anything absent.
+	GapNone
+	// GapSuspected says that a record refers to something absent.
+	GapSuspected
+	// GapConfirmed says that a record proves the loss of a span.
+	GapConfirmed
+)
+
+// String returns the name that the HTTP API uses, which is empty for GapUnknown.
+func (gap Gap) String() string { return [...]string{"", "none", "suspected", "confirmed"}[gap] }
+
 // TraceHeader holds the searchable fields of a trace, as of one revision.
 type TraceHeader struct {
 	TraceID TraceID

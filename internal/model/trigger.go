@@ -3,6 +3,9 @@ package model
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
 	"time"
 	"unicode/utf8"
 )
@@ -27,7 +30,8 @@ type Outcome uint8
 const (
 	// OutcomeUnknown says that the trigger may or may not be recorded (HTTP 503). A retry is safe.
 	OutcomeUnknown Outcome = iota
-	// OutcomeAccepted says that a majority of the shard has fsynced the trigger (HTTP 202).
+	// OutcomeAccepted says that a majority of the shard has fsynced the trigger, and that the spans which the agents held are durable
+	// (HTTP 202 with stored: true).
 	OutcomeAccepted
 	// OutcomeOverloaded says that admission refused the trigger and did not record it (HTTP 429).
 	OutcomeOverloaded
@@ -41,22 +45,50 @@ const (
 	OutcomeMuted
 	// OutcomeLimited says that the name is above its rate in the setting trigger_limits. Nothing was recorded (HTTP 429).
 	OutcomeLimited
+	// OutcomeAcceptedUnstored is OutcomeAccepted, except that only the trigger is durable so far (HTTP 202 with stored: false).
+	OutcomeAcceptedUnstored
 	// OutcomeCount is one more than the highest Outcome.
 	OutcomeCount
 )
 
 // String returns the error code of the HTTP API, which is also the metric label.
 func (outcome Outcome) String() string {
-	names := [OutcomeCount]string{"unavailable", "accepted", "overloaded", "storage_full", "invalid", "not_leader", "muted", "limited"}
+	names := [OutcomeCount]string{"unavailable", "accepted", "overloaded", "storage_full", "invalid", "not_leader", "muted", "limited", "accepted"}
 	if int(outcome) >= len(names) {
 		return names[OutcomeUnknown]
 	}
 	return names[outcome]
 }
 
+// IsAccepted reports whether the trigger is durable, so that its trace will finish.
+func (outcome Outcome) IsAccepted() bool {
+	return outcome == OutcomeAccepted || outcome == OutcomeAcceptedUnstored
+}
+
+// TriggerID identifies a trigger among those of one trace. Its first sender chooses it, and every resubmission repeats it. Zero
+// means that the sender has chosen none.
+type TriggerID uint64
+
+// NewTriggerID returns a random ID that is not zero.
+func NewTriggerID() TriggerID { return TriggerID(1 + rand.Uint64N(math.MaxUint64)) }
+
+// MarshalText returns 16 hexadecimal digits.
+func (id TriggerID) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%016x", uint64(id)), nil }
+
+// UnmarshalText parses 1 to 16 hexadecimal digits.
+func (id *TriggerID) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseUint(string(text), 16, 64)
+	if err != nil {
+		return fmt.Errorf("trigger_id is %q, expected 1 to 16 hexadecimal digits", text)
+	}
+	*id = TriggerID(value)
+	return nil
+}
+
 // TriggerRequest submits a trigger to a shard leader.
 type TriggerRequest struct {
 	RequestID uint64 // Chosen by the sender and repeated in the TriggerResult.
+	ID        TriggerID
 	TraceID   TraceID
 	Name      string
 	Service   string // The triggering service, for fair admission. May be empty.

@@ -45,21 +45,21 @@ func (t *Table) PinProvisional(id model.TraceID) bool {
 // are refused. After an unknown outcome the pin waits for a PinRequest until provisionalTimeout.
 func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
 	var excluded slotFlags
-	if outcome == model.OutcomeAccepted {
+	if outcome.IsAccepted() {
 		excluded = slotFirm
 	}
 	index := t.findSlotWithout(id, excluded)
 	if index == 0 || outcome == model.OutcomeUnknown {
 		return
 	}
-	if pinned := t.getSlot(index); outcome != model.OutcomeAccepted && (pinned.triggerCount > 1 || pinned.hasAny(slotFirm)) {
+	if pinned := t.getSlot(index); !outcome.IsAccepted() && (pinned.triggerCount > 1 || pinned.hasAny(slotFirm)) {
 		pinned.triggerCount -= min(pinned.triggerCount, 1)
 		return
 	}
 	if !t.loadPin(index) {
 		return
 	}
-	if outcome == model.OutcomeAccepted {
+	if outcome.IsAccepted() {
 		t.current.isMatchOnly = false
 		t.makeFirm(index)
 		t.refreshAndCommit(index)

@@ -23,7 +23,9 @@ const (
 )
 
 // finalResults has the outcomes that end a trigger. A retry would defeat the setting trigger_limits, and fill the queue.
-var finalResults = map[model.Outcome]string{model.OutcomeAccepted: resultAccepted, model.OutcomeMuted: resultMuted, model.OutcomeLimited: resultLimited}
+var finalResults = map[model.Outcome]string{
+	model.OutcomeAccepted: resultAccepted, model.OutcomeAcceptedUnstored: resultAccepted, model.OutcomeMuted: resultMuted, model.OutcomeLimited: resultLimited,
+}
 
 type pendingTrigger struct {
 	request     model.TriggerRequest
@@ -145,6 +147,7 @@ func (d *Dispatcher) requeueRefused(now time.Time, holdsSpans func(model.TraceID
 }
 
 func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, origin model.TraceID) {
+	request.ID = model.NewTriggerID() // Each retry repeats it.
 	defer d.flushLog()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

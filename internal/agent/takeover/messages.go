@@ -51,10 +51,11 @@ type Records struct {
 
 // Trigger triggers a trace or, with Related, only the traces that are related to it.
 type Trigger struct {
-	TraceID model.TraceID  `json:"trace_id"`
-	Name    string         `json:"name"`
-	Related *model.Related `json:"related,omitempty"`
-	Age     time.Duration  `json:"age_ns,omitempty"` // model.TriggerRequest.Age.
+	ID      model.TriggerID `json:"trigger_id,omitempty"`
+	TraceID model.TraceID   `json:"trace_id"`
+	Name    string          `json:"name"`
+	Related *model.Related  `json:"related,omitempty"`
+	Age     time.Duration   `json:"age_ns,omitempty"` // model.TriggerRequest.Age.
 }
 
 // Result says that a Call was executed.

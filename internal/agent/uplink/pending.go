@@ -22,6 +22,7 @@ const (
 
 // trigger is one slot of a triggerTable. It has no pointers, so the garbage collector does not read it.
 type trigger struct {
+	id          model.TriggerID
 	traceID     model.TraceID
 	requestID   uint64 // The requester's.
 	attempt     uint32 // Each one has a new number, so a stale result finds nothing.

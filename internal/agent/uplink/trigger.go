@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -61,7 +62,8 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 			u.addRefusalLocked(request.Name, false)
 			u.answerTriggerLocked(requester, request.RequestID, model.OutcomeOverloaded)
 		default:
-			t := trigger{traceID: request.TraceID, requestID: request.RequestID, deadline: deadline, isPinned: u.buffer.PinProvisional(request.TraceID)}
+			t := trigger{id: cmp.Or(request.ID, model.NewTriggerID()), traceID: request.TraceID, requestID: request.RequestID, deadline: deadline}
+			t.isPinned = u.buffer.PinProvisional(request.TraceID)
 			u.sendTriggerLocked(u.triggers.addTrigger(t, newOrigin(requester, &request)))
 		}
 	}
@@ -94,7 +96,7 @@ func (u *Uplink) sendTriggerLocked(index uint32) {
 	if t.isSent = target.hasLeader(); !t.isSent {
 		return
 	}
-	request := model.TriggerRequest{TraceID: t.traceID, RequestID: requestID, Name: source.name, Service: source.service, Age: source.priorAge}
+	request := model.TriggerRequest{ID: t.id, TraceID: t.traceID, RequestID: requestID, Name: source.name, Service: source.service, Age: source.priorAge}
 	if t.isUncertain || request.Age > 0 {
 		remaining := time.Duration(int32(t.deadline-u.getMilliseconds(time.Now()))+1) * time.Millisecond
 		request.Age += max(triggerTimeout-remaining, time.Microsecond)
@@ -143,7 +145,7 @@ func (u *Uplink) retryTriggersLocked(now time.Time) {
 
 func (u *Uplink) finishTriggerLocked(index uint32, outcome model.Outcome) {
 	t := u.triggers.getSlot(index)
-	if t.isUncertain && outcome != model.OutcomeAccepted || outcome >= model.OutcomeCount {
+	if t.isUncertain && !outcome.IsAccepted() || outcome >= model.OutcomeCount {
 		outcome = model.OutcomeUnknown
 	}
 	if t.isPinned {

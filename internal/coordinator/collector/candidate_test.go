@@ -24,11 +24,13 @@ func TestBurstAboveTheShareOfOneNodeWaitsForTheReportsOfItsPeers(t *testing.T) {
 			ids = append(ids, id)
 		}
 	}
-	testutil.WaitUntil(t, "the leader has the limits", func() bool { return cluster.Nodes[0].SubmitTrigger(t.Context(), ids[0], "muted") == model.OutcomeMuted })
+	testutil.WaitUntil(t, "the leader has the limits", func() bool {
+		return cluster.Nodes[0].SubmitTrigger(t.Context(), model.TriggerRequest{TraceID: ids[0], Name: "muted"}) == model.OutcomeMuted
+	})
 	var requests sync.WaitGroup
 	for _, id := range ids {
 		requests.Go(func() {
-			assert.NotEqual(t, model.OutcomeLimited, cluster.Nodes[0].SubmitTrigger(t.Context(), id, "capped"))
+			assert.NotEqual(t, model.OutcomeLimited, cluster.Nodes[0].SubmitTrigger(t.Context(), model.TriggerRequest{TraceID: id, Name: "capped"}))
 		})
 	}
 	requests.Wait()

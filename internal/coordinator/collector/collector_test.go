@@ -66,9 +66,9 @@ func TestRunningLeaderAppliesNewSettings(t *testing.T) {
 	cluster.SetSetting("edge_services", `["a"]`)
 	cluster.SetSetting("trigger_limits", `{"muted": 0}`)
 	testutil.WaitUntil(t, "the trigger name is muted", func() bool {
-		return cluster.Nodes[0].SubmitTrigger(t.Context(), otlptest.NewTraceID(1), "muted") == model.OutcomeMuted
+		return cluster.Nodes[0].SubmitTrigger(t.Context(), model.TriggerRequest{TraceID: otlptest.NewTraceID(1), Name: "muted"}) == model.OutcomeMuted
 	})
-	require.Equal(t, model.OutcomeInvalid, cluster.Nodes[0].SubmitTrigger(t.Context(), model.TraceID{}, "slow"))
+	require.Equal(t, model.OutcomeInvalid, cluster.Nodes[0].SubmitTrigger(t.Context(), model.TriggerRequest{TraceID: model.TraceID{}, Name: "slow"}))
 	a.ExportSpan(inprocess.NewSpan(1, "entry", 1, 9))
 	a.ExportSpan(call)
 	a.SubmitTrigger(1)

@@ -18,7 +18,7 @@ const validTrigger = `{"trace_id": "AB", "name": "slow"}`
 
 func newTestHandler(guard *Guard, outcome model.Outcome) http.Handler {
 	mux := http.NewServeMux()
-	RegisterTriggers(mux, guard, func(context.Context, model.TraceID, string) model.Outcome { return outcome }, nil)
+	RegisterTriggers(mux, guard, func(context.Context, model.TriggerRequest) model.Outcome { return outcome }, nil)
 	RegisterMonitoring(mux, guard, prometheus.NewRegistry(), func() error { return errors.New("catching up") })
 	RegisterFallback(mux)
 	return guard.NewServer(mux).Handler
@@ -42,6 +42,9 @@ func TestResponses(t *testing.T) {
 		expectedText      string
 	}{
 		{trigger, validTrigger, model.OutcomeAccepted, 202, `"000000000000000000000000000000ab"`},
+		{trigger, validTrigger, model.OutcomeAccepted, 202, `"stored":true`},
+		{trigger, validTrigger, model.OutcomeAcceptedUnstored, 202, `"status":"accepted","stored":false`},
+		{trigger, `{"trace_id": "1", "name": "slow", "trigger_id": "xyz"}`, model.OutcomeAccepted, 400, "1 to 16 hexadecimal digits"},
 		{trigger, validTrigger, model.OutcomeOverloaded, 429, `"code":"overloaded"`},
 		{trigger, validTrigger, model.OutcomeStorageFull, 429, `"code":"storage_full"`},
 		{trigger, validTrigger, model.OutcomeNotLeader, 503, `"code":"unavailable"`},

@@ -17,17 +17,18 @@ const (
 	triggerTimeout = 8 * time.Second
 )
 
-// SubmitFunc submits a valid trigger. It returns model.OutcomeUnknown if ctx ends first.
-type SubmitFunc func(ctx context.Context, id model.TraceID, name string) model.Outcome
+// SubmitFunc submits a valid trigger that has an ID. It returns model.OutcomeUnknown if ctx ends first.
+type SubmitFunc func(ctx context.Context, request model.TriggerRequest) model.Outcome
 
 // PrepareRelatedFunc precedes the submission of a trigger. Its result is called once the trigger is accepted. That submits the
 // related traces, without waiting for their outcomes, and returns their IDs.
 type PrepareRelatedFunc func(id model.TraceID, name string, related model.Related) (submit func() []model.TraceID)
 
 type triggerBody struct {
-	TraceID string        `json:"trace_id"`
-	Name    string        `json:"name"`
-	Related model.Related `json:"related"`
+	TraceID string          `json:"trace_id"`
+	ID      model.TriggerID `json:"trigger_id"`
+	Name    string          `json:"name"`
+	Related model.Related   `json:"related"`
 }
 
 type triggerHandler struct {
@@ -56,12 +57,12 @@ func (handler triggerHandler) ServeHTTP(writer http.ResponseWriter, request *htt
 	if body.Related != (model.Related{}) {
 		submitRelated = handler.prepareRelated(id, body.Name, body.Related)
 	}
-	outcome := handler.submit(ctx, id, body.Name)
-	if outcome != model.OutcomeAccepted {
+	outcome := handler.submit(ctx, model.TriggerRequest{ID: cmp.Or(body.ID, model.NewTriggerID()), TraceID: id, Name: body.Name})
+	if !outcome.IsAccepted() {
 		writeFailure(writer, request, outcome)
 		return
 	}
-	response := map[string]any{"trace_id": id, "status": outcome.String()}
+	response := map[string]any{"trace_id": id, "status": outcome.String(), "stored": outcome == model.OutcomeAccepted}
 	if submitRelated != nil {
 		response["related_trace_ids"] = append([]model.TraceID{}, submitRelated()...)
 	}

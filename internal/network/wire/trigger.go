@@ -12,6 +12,7 @@ func AppendTriggerRequest(dst []byte, request *model.TriggerRequest) []byte {
 	dst, bodyOffset := beginMessage(dst, TypeTriggerRequest)
 	dst = append(dst, request.TraceID[:]...)
 	dst = binary.AppendUvarint(dst, request.RequestID)
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(request.ID))
 	dst = codec.AppendBytes(dst, request.Name)
 	return endMessage(appendOptionalAge(codec.AppendBytes(dst, request.Service), request.Age), bodyOffset)
 }
@@ -21,6 +22,7 @@ func DecodeTriggerRequest(body []byte, request *model.TriggerRequest) error {
 	reader := codec.NewReader(body)
 	request.TraceID = reader.ReadTraceID()
 	request.RequestID = reader.ReadUvarint()
+	request.ID = model.TriggerID(reader.ReadFixed64())
 	reader.ReadStringInto(&request.Name)
 	reader.ReadStringInto(&request.Service)
 	request.Age = readOptionalAge(&reader)
