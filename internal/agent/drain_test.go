@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +18,7 @@ func TestDrainWaitsForUnansweredTracesAndForEveryShard(t *testing.T) {
 	a, id := startAgent(t, newConfig(t)), otlptest.NewTraceID(1)
 	requireDrainError := func(expected string) {
 		t.Helper()
-		testutil.WaitUntil(t, expected, func() bool { return strings.Contains(fmt.Sprint(a.checkQuiet()), expected) })
+		testutil.WaitUntil(t, expected, func() bool { return strings.Contains(fmt.Sprint(a.getDrainState().checkQuiet()), expected) })
 	}
 	requireDrainError("no coordinator is connected")
 	a.pipeline.runLocked(func() {
@@ -25,4 +27,37 @@ func TestDrainWaitsForUnansweredTracesAndForEveryShard(t *testing.T) {
 	})
 	require.NoError(t, dialHTTP(t, a).finishRequest(encodeHTTPExport(encodeExport(1))))
 	requireDrainError("unanswered_trace_count=1")
+}
+
+func TestDrainContinuesWhileDeliveryProgresses(t *testing.T) {
+	cases := []struct {
+		name             string
+		releaseTimes     []time.Duration // One for each pin.
+		processCount     int
+		expectedDuration time.Duration
+		expectedToLeave  bool
+	}{
+		{"late release", []time.Duration{38 * time.Second}, 0, 38 * time.Second, true},
+		{"slow delivery", []time.Duration{40 * time.Second, 80 * time.Second, 2 * time.Minute}, 0, 2 * time.Minute, true},
+		{"delivery stops", []time.Duration{10 * time.Second, time.Hour}, 0, 10*time.Second + deliveryTimeout, false},
+		{"service keeps running", []time.Duration{20 * time.Second, 40 * time.Second}, 1, drainTimeout, false},
+	}
+	for _, test := range cases {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				startedAt := time.Now()
+				err := waitUntilQuiet(t.Context(), func() drainState {
+					state := drainState{processCount: test.processCount, lastRecordAge: time.Since(startedAt)}
+					for _, releaseTime := range test.releaseTimes {
+						if time.Since(startedAt) < releaseTime {
+							state.pinCount++
+						}
+					}
+					return state
+				})
+				require.Equal(t, test.expectedToLeave, err == nil, "error: %v", err)
+				require.Equal(t, test.expectedDuration, time.Since(startedAt))
+			})
+		})
+	}
 }

@@ -40,7 +40,7 @@ func (b *leaderBalancer) balanceLeadership(r *replica, view *leaderView) {
 		return
 	}
 	if current := r.getLeaderView(); current != nil && current.replicating[target.ID] {
-		r.group.logger.Info("transferring leadership", "target", target.Name, "disk_degraded", view.diskDegraded, "slow_network", view.slowNetwork)
+		r.group.logger.Info("transferring leadership", "target", target.Name, "disk_stuck", view.diskStuck, "slow_network", view.slowNetwork)
 		r.transferLeadership(target)
 	}
 }
@@ -64,13 +64,13 @@ func (r *replica) findTransferTarget(view *leaderView) Member {
 	return Member{}
 }
 
-func (v *leaderView) isDegraded() bool { return v.diskDegraded || v.slowNetwork }
+func (v *leaderView) isDegraded() bool { return v.diskStuck || v.slowNetwork }
 
 // prefersPeer compares disks, because a leader applies an entry only after its own fsync. The two ratios differ,
 // so that leadership does not alternate between similar disks.
 func (v *leaderView) prefersPeer(peerRank, ownRank int, peer *report) bool {
 	switch {
-	case v.diskDegraded:
+	case v.diskStuck:
 		return true
 	case peer.SlowNetwork || v.slowNetwork && peer.Loaded && peerRank > ownRank:
 		return false

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -187,6 +188,42 @@ func TestLeaderWithSlowDiskTransfersLeadership(t *testing.T) {
 	c.waitForLeader(c.nodes[1:]...)
 	c.clearFaults()
 	c.waitForLeader(c.nodes[0])
+}
+
+func TestShortDiskStallKeepsTheLeader(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	leader := c.nodes[0]
+	replica := leader.getGroup().replica.Load()
+	getTickCount := func() uint64 {
+		replica.mutex.Lock()
+		defer replica.mutex.Unlock()
+		return replica.tickCount
+	}
+	leader.diskStall.Lock()
+	endTick := getTickCount() + uint64(1500*time.Millisecond/tickInterval)
+	result := make(chan error, 1)
+	go func() {
+		_, err := leader.proposeCommand(testTimeout)
+		result <- err
+	}()
+	c.waitUntil("the stall has lasted 1.5 s", func() bool { return getTickCount() >= endTick })
+	leader.diskStall.Unlock()
+	require.NoError(t, <-result)
+	c.requireStable("the leader stays", func() bool { return leader.getStatus().Leading })
+}
+
+func TestLeaderWithStuckDiskTransfersLeadership(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	c.nodes[0].diskStall.Lock()
+	endStall := sync.OnceFunc(c.nodes[0].diskStall.Unlock)
+	defer endStall()
+	_, err := c.nodes[0].proposeCommand(testTimeout)
+	require.ErrorIs(t, err, ErrLeadershipLost)
+	c.commitCommands(3, c.nodes[1:]...)
+	c.requireStable("the node with the stuck disk does not lead", func() bool { return !c.nodes[0].getStatus().Leading })
+	endStall()
+	c.waitForLeader(c.nodes[0])
+	c.verifyReplicas(c.nodes...)
 }
 
 func TestSingleVoterReadsAllCommandsAfterRestart(t *testing.T) {

@@ -99,7 +99,8 @@ type testNode struct {
 	failSync    atomic.Bool
 	syncDelay   atomic.Int64
 	lacksData   atomic.Bool
-	dropSenders sync.Map // Set of *testNode.
+	diskStall   sync.RWMutex // Each fsync waits while it is locked.
+	dropSenders sync.Map     // Set of *testNode.
 }
 
 type testCluster struct {
@@ -170,6 +171,8 @@ func stopNodes(nodes ...*testNode) {
 
 func (n *testNode) syncFile(file *os.File) error {
 	time.Sleep(time.Duration(n.syncDelay.Load()))
+	n.diskStall.RLock()
+	defer n.diskStall.RUnlock()
 	if n.failSync.Load() {
 		return syscall.ENOSPC
 	}

@@ -22,7 +22,7 @@ type leaderView struct {
 	config         *configuration
 	placement      *Placement
 	configIsRecent bool
-	diskDegraded   bool
+	diskStuck      bool
 	slowNetwork    bool
 	writeLatency   time.Duration
 	responsive     map[uint64]bool // Members that answered a heartbeat within the election timeout, and the leader.
@@ -38,7 +38,7 @@ func (r *replica) getLeaderView() *leaderView {
 	}
 	view := &leaderView{
 		selfID: r.id, term: r.term, config: r.config, placement: r.group.placement.Load(),
-		diskDegraded: r.isDiskDegradedLocked(), writeLatency: r.disk.writeLatency,
+		diskStuck: r.isDiskStuckLocked(), writeLatency: r.disk.writeLatency,
 		slowNetwork:    r.host.condition.Load().SlowNetwork,
 		configIsRecent: r.tickCount < r.configTick+removalDelayTicks,
 		responsive:     map[uint64]bool{}, replicating: map[uint64]bool{},

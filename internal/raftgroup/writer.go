@@ -12,8 +12,12 @@ import (
 )
 
 const (
-	retryInterval  = 100 * time.Millisecond
+	retryInterval = 100 * time.Millisecond
+	// After diskStallTicks without a finished write, a replica accepts no leadership.
 	diskStallTicks = uint64(time.Second / tickInterval)
+	// After diskStuckTicks, a leader gives up its leadership. A transfer and the return cost more than a shorter stall
+	// (journal/disk-stalls.md), and an agent's trigger still outlasts this time and the transfer.
+	diskStuckTicks = uint64(3 * time.Second / tickInterval)
 	// diskRecoveryTicks is how long a replica avoids leadership after its disk stalled or failed.
 	diskRecoveryTicks = uint64(5 * time.Second / tickInterval)
 )
@@ -35,6 +39,12 @@ func (d *diskHealth) update(tick uint64) {
 	}
 }
 
+// isDiskStuckLocked reports whether the writes fail now, or have made no progress for diskStuckTicks.
+func (r *replica) isDiskStuckLocked() bool {
+	return r.disk.err != nil || r.tickCount > r.disk.progressTick+diskStuckTicks || r.host.condition.Load().FailedStore
+}
+
+// isDiskDegradedLocked reports whether the writes have failed or stalled within diskRecoveryTicks.
 func (r *replica) isDiskDegradedLocked() bool {
 	return r.tickCount < r.disk.degradedUntilTick || r.host.condition.Load().FailedStore
 }
