@@ -19,6 +19,9 @@ const SecondReleaseCommit = "2ede81872a91f58b767dd0263ed52c596abf0b96"
 // ThirdReleaseCommit is the release with version 3 of the agent protocol and the shard snapshot.
 const ThirdReleaseCommit = "f6c4e165735e53966c78d0bb7401c80013f267cd"
 
+// FourthReleaseCommit is the last release with version 3 of the agent protocol.
+const FourthReleaseCommit = "f4a6dafb89fcdc614a08f0bf3029d7a9dbd69175"
+
 // Release is the source tree and the executable of a commit. All tests share them and must not modify them.
 type Release struct {
 	SourceDirectory string

@@ -170,3 +170,39 @@ func TestMetadataOfTheReleaseOpensWhole(t *testing.T) {
 		require.Contains(t, requireAdminSuccess(t, node, "settings", "get"), "- web")
 	}
 }
+
+func TestProtocolVersion3IsReplacedByOneRestartOfAllNodes(t *testing.T) {
+	t.Parallel()
+	oldBinary := testutil.GetReleaseAt(t, testutil.FourthReleaseCommit).Binary
+	cluster := startCluster(t, localcluster.Options{Binary: oldBinary, Shards: 2, HostNames: localcluster.GetHostNames(2)})
+	agent, nodes := cluster.Agents[0], cluster.Coordinators
+	storeTrace := func(spanName string) client.TraceID {
+		id := newTraceID()
+		sendTraces(t, agent, buildTraces(id, "checkout", testSpan{name: spanName, id: 1}))
+		require.NoError(t, agent.Client.Trigger(t.Context(), id, "upgrade"))
+		return id
+	}
+	storedID := storeTrace("before")
+	requireTrace(t, waitForTrace(t, nodes[0], storedID), client.StatusComplete, "before")
+
+	restartNodes(t, retraceBinary, slices.Concat(nodes, cluster.Agents)...)
+	requireTrace(t, waitForTrace(t, nodes[0], storedID), client.StatusComplete, "before")
+	require.Len(t, getSpanCounts(waitForTrace(t, nodes[0], storeTrace("after"))), 1)
+
+	oldAgent := cluster.Agents[1]
+	oldAgent.Stop()
+	oldAgent.Command[0] = oldBinary
+	require.NoError(t, os.RemoveAll(oldAgent.DataDirectory))
+	require.NoError(t, oldAgent.Start())
+	waitForLogLine(t, oldAgent, "upgrade the node with the older release")
+
+	testutil.WaitUntil(t, "the cluster version is stored", func() bool {
+		state, _ := os.ReadFile(filepath.Join(nodes[1].DataDirectory, "cluster-state"))
+		return strings.Contains(string(state), fmt.Sprint(`"cluster_version":`, version.Newest))
+	})
+	nodes[1].Stop()
+	nodes[1].Command[0] = oldBinary
+	require.NoError(t, nodes[1].Start())
+	require.Error(t, localcluster.WaitUntilReady(newWaitContext(t), nodes[1]))
+	require.Contains(t, nodes[1].ReadLogTail(), "upgrade this binary")
+}

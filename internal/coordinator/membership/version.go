@@ -24,10 +24,11 @@ func (c *Cluster) GetClusterVersion() int { return c.cache.getState().getCluster
 // GetBuild describes this node's binary.
 func (c *Cluster) GetBuild() version.Build { return version.NewBuild(c.config.Release) }
 
-// raiseClusterVersion runs on the metadata leader while its binary supports more than the cluster version.
+// raiseClusterVersion runs on the metadata leader while its binary supports more than the stored cluster version. Storing
+// version.Oldest too makes an earlier release refuse the data.
 func (c *Cluster) raiseClusterVersion() {
 	for wait.SleepAligned(c.ctx, versionCheckInterval) {
-		if state := c.metadata.state.Load(); state.Topology != nil && state.getClusterVersion() < version.Newest && c.getLedMetadataGroup() != nil {
+		if state := c.metadata.state.Load(); state.Topology != nil && state.ClusterVersion < version.Newest && c.getLedMetadataGroup() != nil {
 			if err := c.commitCommonVersion(c.ctx, state); err != nil {
 				c.logger.Debug("raise cluster version", "error", err)
 			}
@@ -42,7 +43,7 @@ func (c *Cluster) commitCommonVersion(ctx context.Context, state *clusterState) 
 		return err
 	}
 	common := getCommonVersion(identities)
-	if common <= state.getClusterVersion() {
+	if common <= state.ClusterVersion {
 		return nil
 	}
 	c.logger.Info("every coordinator supports a higher cluster version", "cluster_version", common)

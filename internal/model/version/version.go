@@ -8,9 +8,9 @@ import "fmt"
 
 const (
 	// Oldest is the lowest version that this build runs beside. Stored data of earlier versions opens as this version.
-	Oldest = 3
+	Oldest = 4
 	// Newest is the highest version that this build supports.
-	Newest = 3
+	Newest = 4
 )
 
 // Build describes the binary of a node.
