@@ -24,7 +24,7 @@ groups:
         expr: retrace_store_full == 1
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Shard {{ $labels.shard }} refuses triggers. Add disk space or shorten --retention."}
+        annotations: {summary: "Shard {{ $labels.shard }} refuses triggers. Add disk space, raise --max-shard-size if it is set, or shorten --retention."}
       - alert: RetraceWritesFailing
         expr: rate(retrace_raft_write_failures_total[2m]) > 0 or rate(retrace_store_write_failures_total[2m]) > 0
         for: 5m
@@ -65,6 +65,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The export destination refused {{ $value }} traces. Run `retrace export refused`, then `retrace export resend all`."}
+      - alert: RetraceExportDiscarded
+        expr: increase(retrace_export_discarded_spans_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The export destination discards spans of {{ $labels.instance }}. Run `retrace status` for its reason."}
       - alert: RetraceExportStalled
         expr: retrace_export_stalled_seconds > 300
         labels: {severity: warning}

@@ -66,7 +66,14 @@ tests:
     input_series:
       - {series: 'retrace_export_stalled_seconds{instance="a"}', values: 0+60x10}
       - {series: 'retrace_export_stalled_seconds{instance="b"}', values: 0x10}
+      - {series: 'retrace_export_discarded_spans_total{instance="a"}', values: 9x10}
+      - {series: 'retrace_export_discarded_spans_total{instance="b"}', values: 0x5 3x5}
     alert_rule_test:
+      - eval_time: 8m
+        alertname: RetraceExportDiscarded
+        exp_alerts:
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations: {summary: "The export destination discards spans of b. Run `retrace status` for its reason."}
       - eval_time: 8m
         alertname: RetraceExportStalled
         exp_alerts:

@@ -44,7 +44,7 @@ func listFailures(status *model.ClusterStatus) []model.Problem {
 		Severity: model.HealthFailing, Code: "storage_full",
 		Cause:  describeMatches("Shards that are out of storage", status.Shards, func(s model.ShardStatus) (any, bool) { return s.Shard, s.StorageFull }),
 		Impact: "Triggers are refused on these shards, so their requests are not stored. Reads still work.",
-		Remedy: "Free or add disk space until each coordinator has --min-free-disk, or shorten --retention. A stalled export also prevents deletion.",
+		Remedy: "Free or add disk space until each coordinator has --min-free-disk, raise --max-shard-size if it is set, or shorten --retention. A stalled export also prevents deletion.",
 	}}
 }
 
@@ -140,6 +140,13 @@ func listExportProblems(nodes []model.CoordinatorStatus) []model.Problem {
 		}),
 		Impact: "The destination lacks these traces.",
 		Remedy: "Run `retrace export refused` for the reasons, then `retrace export resend all` or `retrace export discard all`.",
+	}, {
+		Severity: model.HealthDegraded, Code: "export_discarded",
+		Cause: describeMatches("Coordinators with spans that the export destination discarded in the last 10 minutes", nodes, func(node model.CoordinatorStatus) (any, bool) {
+			return fmt.Sprintf("%s: %d, %.250q", node.Name, node.ExportDiscardedSpanCount, node.ExportDiscardReason), node.ExportDiscardedSpanCount > 0
+		}),
+		Impact: "Some traces are partial at the destination, whatever their retrace.status says. Retrace still has their spans, but OTLP forbids a retry.",
+		Remedy: "Raise the destination's limit that the message names. The coordinator's log has the other messages.",
 	}}
 }
 

@@ -94,6 +94,7 @@ func (n *Node) GetClusterStatus(ctx context.Context) (status model.ClusterStatus
 			Reachable: result.Err == nil, Ready: answer.UnreadyReason == "", Reason: answer.UnreadyReason,
 			PairedWith: answer.PairedWith, Version: answer.Version, SettingsRevision: answer.SettingsRevision,
 			ExportError: answer.Export.Failure, ExportStalledSeconds: answer.Export.StalledFor.Seconds(), ExportRefusedCount: answer.Export.RefusedCount,
+			ExportDiscardedSpanCount: answer.Export.DiscardedSpanCount, ExportDiscardReason: answer.Export.DiscardReason,
 		}
 		if start := answer.Triggers.StartUnixNano; start != 0 {
 			status.Coordinators[index].StartedAt = time.Unix(0, start).UTC().Truncate(time.Millisecond)

@@ -55,6 +55,9 @@ type CoordinatorStatus struct {
 	ExportError          string  `json:"export_error,omitempty"`
 	ExportStalledSeconds float64 `json:"export_stalled_s,omitempty"`
 	ExportRefusedCount   int     `json:"export_refused_count,omitempty"`
+	// ExportDiscardedSpanCount sums the node's partial successes until 10 minutes pass without one. ExportDiscardReason is their last message.
+	ExportDiscardedSpanCount int64  `json:"export_discarded_span_count,omitempty"`
+	ExportDiscardReason      string `json:"export_discard_reason,omitempty"`
 	// StartedAt is when the node began to count ClusterStatus.Triggers, on its own clock. It is zero for an unreachable node.
 	StartedAt time.Time `json:"started_at,omitzero"`
 }

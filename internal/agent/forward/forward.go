@@ -62,6 +62,7 @@ type Forwarder struct {
 	sender   sync.WaitGroup
 
 	sentSpans, rejectedSpans, droppedSpans prometheus.Counter
+	partialSuccessLog                      otlpclient.PartialSuccessLog
 
 	mutex       sync.Mutex
 	batches     []*otlp.Builder // The last one is open.
@@ -199,18 +200,20 @@ func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder, 
 	request, spanCount := encodeBatch(batch, redactor), int64(batch.Count())
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		rejectedCount, err := forwarder.client.Send(attemptCtx, request)
+		answer, err := forwarder.client.Send(attemptCtx, request)
 		cancel()
 		if err != nil && attempt == 0 {
 			forwarder.logger.Warn("forwarding failed", "span_count", spanCount, "error", err)
 		}
 		if errors.Is(err, otlpclient.ErrRejected) || otlpclient.ConcernsRequest(err) && attempt >= maxRetryCount {
-			rejectedCount, err = spanCount, nil
+			answer = otlpclient.PartialSuccess{RejectedSpanCount: spanCount, Message: err.Error()}
+			err = nil
 		}
 		if err == nil {
-			rejectedCount = min(max(rejectedCount, 0), spanCount)
-			forwarder.rejectedSpans.Add(float64(rejectedCount))
-			forwarder.sentSpans.Add(float64(spanCount - rejectedCount))
+			answer = answer.LimitTo(spanCount)
+			forwarder.partialSuccessLog.WriteEntry(forwarder.logger, answer, "span_count", spanCount)
+			forwarder.rejectedSpans.Add(float64(answer.RejectedSpanCount))
+			forwarder.sentSpans.Add(float64(spanCount - answer.RejectedSpanCount))
 			return true
 		}
 		wait.Sleep(ctx, otlpclient.GetRetryDelay(err, attempt))

@@ -229,7 +229,7 @@ func (e *Exporter) waitWhilePaused(ctx context.Context) bool {
 func (e *Exporter) sendRequest(ctx context.Context, r request) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	rejectedCount, err := e.client.Send(ctx, r.data)
+	answer, err := e.client.Send(ctx, r.data)
 	if err != nil {
 		e.extendPause(otlpclient.GetRetryAfter(err))
 		return err
@@ -238,11 +238,9 @@ func (e *Exporter) sendRequest(ctx context.Context, r request) error {
 	if spanCount > 0 {
 		e.acceptedRequestCount.Add(1)
 	}
-	if rejectedCount = min(max(rejectedCount, 0), spanCount); rejectedCount > 0 {
-		e.logFailure("export request succeeded in part", fmt.Errorf("destination discarded %d of %d spans", rejectedCount, spanCount))
-	}
-	e.rejectedSpans.Add(float64(rejectedCount))
-	e.sentSpans.Add(float64(spanCount - rejectedCount))
+	answer = answer.LimitTo(spanCount)
+	e.reportPartialSuccess(r, answer)
+	e.sentSpans.Add(float64(spanCount - answer.RejectedSpanCount))
 	return nil
 }
 

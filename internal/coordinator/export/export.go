@@ -75,12 +75,14 @@ type Exporter struct {
 	rateLimitedAt atomic.Pointer[time.Time]
 
 	failureLog, refusalLog rate.Sometimes
+	partialSuccessLog      otlpclient.PartialSuccessLog
+	discards               discardTracker
 
 	mutex       sync.Mutex
 	shards      map[Source]*shardExport
 	pausedUntil time.Time
 
-	sentSpans, rejectedSpans, failedRequests, invalidTraces prometheus.Counter
+	sentSpans, rejectedSpans, discardedSpans, failedRequests, invalidTraces prometheus.Counter
 }
 
 // shardExport is the export of one replica.
@@ -117,6 +119,7 @@ func New(config Config, logger *slog.Logger, registry prometheus.Registerer) (*E
 		failureLog: rate.Sometimes{Interval: failureLogPeriod}, refusalLog: rate.Sometimes{Interval: failureLogPeriod},
 		sentSpans:      newCounter("sent_spans_total", "Spans that the destination accepted."),
 		rejectedSpans:  newCounter("rejected_spans_total", "Spans that the destination refused, or discarded in a partial success."),
+		discardedSpans: newCounter("discarded_spans_total", "Spans that the destination discarded in a partial success. They are not sent again."),
 		failedRequests: newCounter("failed_requests_total", "Requests that failed."),
 		invalidTraces:  newCounter("invalid_traces_total", "Stored traces that could not be decoded for export."),
 	}

@@ -15,6 +15,9 @@ type Status struct {
 	StalledFor   time.Duration
 	Failure      string
 	RefusedCount int
+	// DiscardedSpanCount covers the recent partial successes, and DiscardReason is the last of their messages.
+	DiscardedSpanCount int64
+	DiscardReason      string
 }
 
 type stall struct {
@@ -35,6 +38,7 @@ func (t *stallTracker) recordFailure(err error) {
 
 // GetStatus returns the zero Status if the export is off.
 func (e *Exporter) GetStatus(now time.Time) (status Status) {
+	status.DiscardedSpanCount, status.DiscardReason = e.discards.getDiscards(now)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for source, s := range e.shards {

@@ -65,7 +65,8 @@ func TestSendClassifiesResults(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			rejectedCount, err := client.Send(t.Context(), otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 1)...))
+			partialSuccess, err := client.Send(t.Context(), otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 1)...))
+			rejectedCount := partialSuccess.RejectedSpanCount
 			if (err == nil && rejectedCount == 1) != (index == 0) || (err == nil) != (index == 0) || errors.Is(err, ErrRejected) != (index == 1) {
 				t.Errorf("%s, result %d: %d rejected spans and error %v", endpoint, result, rejectedCount, err)
 			}

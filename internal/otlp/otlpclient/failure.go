@@ -80,7 +80,7 @@ func GetRetryDelay(err error, attemptIndex int) time.Duration {
 
 func classifyHTTPFailure(response *http.Response, body []byte) error {
 	if failure := new(statuspb.Status); proto.Unmarshal(body, failure) == nil {
-		body = []byte(failure.GetMessage())
+		body = []byte(failure.GetMessage() + describeViolations(status.FromProto(failure)))
 	}
 	message := strings.TrimSpace(string(body))
 	if response.Request != nil {
@@ -98,6 +98,9 @@ func classifyHTTPFailure(response *http.Response, body []byte) error {
 		if code >= http.StatusBadRequest {
 			err = fmt.Errorf("%w: %w", ErrFailed, err)
 		}
+	}
+	if ConcernsRequest(err) {
+		return err // OTLP defines Retry-After only for retryable codes. A pause would let one bad request delay all others.
 	}
 	header := response.Header.Get("Retry-After")
 	if seconds, parseErr := strconv.ParseUint(header, 10, 32); parseErr == nil {
@@ -119,22 +122,49 @@ func removeRequestTarget(message string, target *url.URL) string {
 	return message
 }
 
+// classifyGRPCFailure decides by the code. RetryInfo makes only ResourceExhausted retryable.
 func classifyGRPCFailure(err error) error {
 	failure := status.Convert(err)
-	for _, detail := range failure.Details() {
-		if retryInfo, isRetryInfo := detail.(*errdetails.RetryInfo); isRetryInfo {
-			return throttledError{err, retryInfo.GetRetryDelay().AsDuration()}
-		}
+	if violations := describeViolations(failure); violations != "" {
+		err = fmt.Errorf("%w%s", err, violations)
 	}
+	retryInfo := findRetryInfo(failure)
 	switch failure.Code() {
 	case codes.Canceled, codes.DeadlineExceeded, codes.Aborted, codes.OutOfRange, codes.Unavailable, codes.DataLoss, codes.Unimplemented:
-		return err
 	case codes.Unauthenticated, codes.PermissionDenied:
-		return fmt.Errorf("%w: %w", errCredentials, err)
+		err = fmt.Errorf("%w: %w", errCredentials, err)
+	case codes.ResourceExhausted:
+		if retryInfo == nil {
+			return fmt.Errorf("%w: %w", ErrExhausted, err)
+		}
 	case codes.InvalidArgument:
 		return fmt.Errorf("%w: %w", ErrRejected, err)
-	case codes.ResourceExhausted:
-		return fmt.Errorf("%w: %w", ErrExhausted, err)
+	default:
+		return fmt.Errorf("%w: %w", ErrFailed, err)
 	}
-	return fmt.Errorf("%w: %w", ErrFailed, err)
+	if retryInfo == nil {
+		return err
+	}
+	return throttledError{err, retryInfo.GetRetryDelay().AsDuration()}
+}
+
+func findRetryInfo(failure *status.Status) *errdetails.RetryInfo {
+	for _, detail := range failure.Details() {
+		if retryInfo, isRetryInfo := detail.(*errdetails.RetryInfo); isRetryInfo {
+			return retryInfo
+		}
+	}
+	return nil
+}
+
+// describeViolations returns a suffix for the message of failure with its BadRequest details, in which OTLP describes bad data.
+func describeViolations(failure *status.Status) string {
+	var suffix strings.Builder
+	for _, detail := range failure.Details() {
+		badRequest, _ := detail.(*errdetails.BadRequest)
+		for _, violation := range badRequest.GetFieldViolations() {
+			fmt.Fprintf(&suffix, "; %s: %s", violation.GetField(), violation.GetDescription())
+		}
+	}
+	return suffix.String()
 }

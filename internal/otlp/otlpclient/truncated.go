@@ -6,14 +6,16 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-var jsonPartialSuccessPattern = regexp.MustCompile(`^\s*\{\s*"partial(Success|_success)"`)
+// jsonPartialSuccessPattern matches a partial success up to the last whole character of its message.
+var jsonPartialSuccessPattern = regexp.MustCompile(
+	`^\s*\{\s*"partial(?:Success|_success)"\s*:\s*\{[^{}]*?"error(?:Message|_message)"\s*:\s*"(?:[^"\\]|\\[^u]|\\u[[:xdigit:]]{4})*`)
 
-// removeErrorMessage returns a valid response for the prefix of a partial success with a long error_message. It returns any other
-// prefix unchanged.
-func removeErrorMessage(prefix []byte) []byte {
+// completeTruncatedResponse returns a valid response for the prefix of a partial success with a long error_message. It returns
+// any other prefix unchanged.
+func completeTruncatedResponse(prefix []byte) []byte {
 	const partialSuccessField, rejectedSpansField, errorMessageField = 1, 1, 2
-	if jsonPartialSuccessPattern.Match(prefix) {
-		return []byte("{}")
+	if start := jsonPartialSuccessPattern.Find(prefix); start != nil {
+		return append(start, `"}}`...)
 	}
 	number, wireType, tagLength := protowire.ConsumeTag(prefix)
 	if number != partialSuccessField || wireType != protowire.BytesType {
@@ -28,8 +30,15 @@ func removeErrorMessage(prefix []byte) []byte {
 	if number != rejectedSpansField {
 		keptLength = 0
 	}
-	if number, _, _ = protowire.ConsumeTag(fields[keptLength:]); number != errorMessageField {
+	number, _, messageTagLength := protowire.ConsumeTag(fields[keptLength:])
+	if number != errorMessageField {
 		return prefix
 	}
-	return protowire.AppendBytes(prefix[:tagLength:tagLength], fields[:keptLength])
+	keptLength += messageTagLength
+	_, varintLength = protowire.ConsumeVarint(fields[keptLength:])
+	if varintLength < 0 {
+		return prefix
+	}
+	completed := protowire.AppendBytes(fields[:keptLength:keptLength], fields[keptLength+varintLength:])
+	return protowire.AppendBytes(prefix[:tagLength:tagLength], completed)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func TestLongResponseIsADeliveryOnlyIfItIsAPartialSuccess(t *testing.T) {
-	sendRequest := func(response string) (int64, error) {
+	sendRequest := func(response string) (PartialSuccess, error) {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, response) }))
 		defer server.Close()
 		client, err := New(server.URL, nil)
@@ -27,10 +27,16 @@ func TestLongResponseIsADeliveryOnlyIfItIsAPartialSuccess(t *testing.T) {
 		response.PartialSuccess.ErrorMessage = text
 		actual, err := sendRequest(string(otlptest.Marshal(response)))
 		require.NoError(t, err)
-		require.EqualValues(t, expected, actual)
+		require.Equal(t, PartialSuccess{int64(expected), text[:maxMessageLength]}, actual)
 	}
-	_, err := sendRequest(`{"partialSuccess": {"errorMessage": "` + text + `"}}`)
+	actual, err := sendRequest(`{"partialSuccess": {"errorMessage": "` + text + `"}}`)
 	require.NoError(t, err)
+	require.Equal(t, PartialSuccess{0, text[:maxMessageLength]}, actual)
+	for padding := range len(`\u00e9`) { // The limit divides an escape sequence at each offset.
+		actual, err = sendRequest(strings.Repeat(" ", padding) + `{"partialSuccess": {"rejectedSpans": "7", "errorMessage": "` + strings.Repeat(`\u00e9`, 20_000) + `"}}`)
+		require.NoError(t, err)
+		require.Equal(t, PartialSuccess{7, strings.Repeat("é", maxMessageLength)}, actual)
+	}
 	for _, start := range []string{"", "<!DOCTYPE html>", "\n<!DOCTYPE html>", "\n\n"} {
 		_, err = sendRequest(start + text)
 		require.ErrorContains(t, err, "web page", "%q", start)
