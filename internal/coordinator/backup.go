@@ -89,7 +89,7 @@ func (n *Node) ReadBackupChunk(ctx context.Context, shard int, selected store.Ba
 
 // openBackupStream repeats a read on another node, because its response to backupReadOperation cannot hold a stream. The end of ctx releases it.
 func (n *Node) openBackupStream(ctx context.Context, address string, shard int, selected store.BackupRange) (chunk store.BackupChunk, err error) {
-	response, err := peerrpc.OpenStream(ctx, n.network.Client(), address, backupStreamPath, forwardedRequest[backupRequest]{shard, backupRequest{selected, true}})
+	response, err := peerrpc.OpenStream(ctx, n.network.Client(), address, backupStreamPath, forwardedRequest[backupRequest]{Shard: shard, Request: backupRequest{selected, true}})
 	if err != nil {
 		return chunk, err
 	}
@@ -165,7 +165,7 @@ func (n *Node) ImportPages(ctx context.Context, pages []segment.Page, sourceClus
 
 func (n *Node) importOnNode(ctx context.Context, node membership.Node, shard int, request importRequest) (result store.ImportResult, err error) {
 	if node.Name == n.cluster.GetSelf().Name {
-		return importOperation.runLocally(ctx, n, forwardedRequest[importRequest]{shard, request}, func() {})
+		return importOperation.runLocally(ctx, n, forwardedRequest[importRequest]{Shard: shard, Request: request}, func() {})
 	}
 	// A request without pages shows, within attemptTimeout, whether the node leads.
 	if _, err := importOperation.makeAttempt(ctx, n, node, forwardedRequest[importRequest]{Shard: shard}); err != nil {

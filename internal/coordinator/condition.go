@@ -28,10 +28,11 @@ func (n *Node) followCondition(ctx context.Context) {
 	for wait.ForChannelOrTimeout(ctx, n.hub.HealthChanged(), wait.GetAlignedDelay(conditionInterval)) {
 		utilization := meter.measureUtilization()
 		n.hub.SetSaturated(utilization >= saturatedUtilization)
+		indexErr := n.store.CheckIndexes()
 		n.cluster.SetCondition(raftgroup.Condition{
 			SlowNetwork: n.hub.IsNodeSlow(n.cluster.GetSelf().Name),
 			Loaded:      utilization >= loadedUtilization || n.getMeanShardLoad() >= loadedShardLoad,
-			FailedStore: errors.Is(n.store.CheckIndexes(), store.ErrIndexWrite),
+			FailedStore: errors.Is(indexErr, store.ErrIndexWrite) || errors.Is(indexErr, store.ErrIndexRebuild),
 		})
 	}
 }

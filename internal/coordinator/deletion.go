@@ -30,7 +30,7 @@ func (r *replica) confirmLeadership(ctx context.Context) error {
 	if !r.group.GetStatus().Leading {
 		return raftgroup.ErrNotLeader
 	}
-	return r.waitForReadIndex(ctx)
+	return r.group.WaitForReadIndex(ctx)
 }
 
 func (r *replica) deleteTraces(ctx context.Context, ids []model.TraceID) (deleteResponse, error) {

@@ -22,7 +22,7 @@ func (r *replica) prepareRefusalCommand(ctx context.Context) error {
 	if !r.store.IsLeading() {
 		return errors.New("the replica does not lead the shard")
 	}
-	return r.waitForReadIndex(ctx)
+	return r.group.WaitForReadIndex(ctx)
 }
 
 func (r *replica) applyRefusalCommand(ctx context.Context, command export.RefusalCommand) (int, error) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/store"
 )
 
 const (
@@ -40,6 +41,8 @@ type agedRequest interface{ setAge(time.Duration) }
 type forwardedRequest[Request any] struct {
 	Shard   int
 	Request Request
+	// CanFailOver says that the sender asks another replica after an error, so the request waits for no repair of an index.
+	CanFailOver bool
 }
 
 func (n *Node) registerPeerHandlers(mux *http.ServeMux) {
@@ -67,7 +70,7 @@ func (o shardOperation[Request, Response]) register(n *Node, mux *http.ServeMux)
 func (o shardOperation[Request, Response]) run(
 	ctx context.Context, n *Node, shard int, request Request,
 ) (response Response, repeated bool, err error) {
-	forwarded, startedAt := forwardedRequest[Request]{shard, request}, time.Now()
+	forwarded, startedAt := forwardedRequest[Request]{Shard: shard, Request: request, CanFailOver: true}, time.Now()
 	for deadline := startedAt.Add(shardTimeout - attemptTimeout); ; time.Sleep(retryInterval) {
 		for _, node := range n.listReplicaNodes(shard) {
 			if request, hasAge := any(&forwarded.Request).(agedRequest); repeated && hasAge {
@@ -151,5 +154,8 @@ func (o shardOperation[Request, Response]) runLocally(
 		return response, fmt.Errorf("%w: %w", peerrpc.ErrNotStarted, err)
 	}
 	onPrepared()
+	if forwarded.CanFailOver {
+		ctx = store.WithFailover(ctx)
+	}
 	return o.serve(replica, ctx, forwarded.Request)
 }

@@ -31,7 +31,13 @@ var (
 	endPositionOperation = shardOperation[struct{}, int64]{"/shard/v1/end-position", (*replica).waitForReadIndex, (*replica).getEndPosition}
 )
 
-func (r *replica) waitForReadIndex(ctx context.Context) error { return r.group.WaitForReadIndex(ctx) }
+// waitForReadIndex fails at once if the store's index lags, so that requests skip this replica.
+func (r *replica) waitForReadIndex(ctx context.Context) error {
+	if err := r.store.CheckIndexLag(); err != nil {
+		return err
+	}
+	return r.group.WaitForReadIndex(ctx)
+}
 
 // checkSalvageFinished must follow waitForReadIndex, and precede a read whose result says that a trace is absent.
 func (r *replica) checkSalvageFinished() error {

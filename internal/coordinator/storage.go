@@ -56,7 +56,7 @@ func runOnLeader[Request, Response any](
 	ctx context.Context, n *Node, operation shardOperation[Request, Response], shardIndex int, request Request,
 ) (response Response, err error) {
 	err = n.callLeader(ctx, shardIndex, func(node membership.Node) (err error) {
-		response, err = operation.makeAttempt(ctx, n, node, forwardedRequest[Request]{shardIndex, request})
+		response, err = operation.makeAttempt(ctx, n, node, forwardedRequest[Request]{Shard: shardIndex, Request: request})
 		return err
 	})
 	return response, err
@@ -116,7 +116,7 @@ func (h replicaHost) ConfirmStoreLocation(ctx context.Context) bool {
 	}
 	hasReplica := false
 	for _, value := range h.node.replicas.Range {
-		if hasReplica = true; value.(*replica).waitForReadIndex(ctx) != nil {
+		if hasReplica = true; value.(*replica).group.WaitForReadIndex(ctx) != nil {
 			return false
 		}
 	}

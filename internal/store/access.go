@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -59,9 +58,7 @@ func (node *Node) checkBucketAccess() error {
 
 // recordLocation waits until the flags are proven to be the cluster's, because a record of wrong ones would refuse the correct ones.
 func (node *Node) recordLocation() error {
-	node.mutex.Lock()
-	shards := slices.Collect(maps.Values(node.shards))
-	node.mutex.Unlock()
+	shards := node.listShards()
 	if _, err := os.Stat(node.locationPath); !errors.Is(err, fs.ErrNotExist) || len(shards) == 0 || node.CheckBackend() != nil {
 		return nil
 	}

@@ -19,19 +19,29 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
-const tableFetchTimeout = 2 * time.Second
+const (
+	tableFetchTimeout = 2 * time.Second
+	// maxIndexerRoundTime bounds the work on old tables between two passes, because readers wait for the same goroutine.
+	maxIndexerRoundTime = 50 * time.Millisecond
+)
 
 // indexer coordinates readers with the goroutine that writes the index. That goroutine runs on a timer and when a
 // reader needs it, but not after each commit: a follower's copy of a segment may still be on its way then.
 type indexer struct {
 	demand   wait.Signal
 	advanced notifier
-	failure  atomic.Pointer[indexFailure]
+	// failure concerns the index's position, and tableFailure the elements of damagedTables.
+	failure, tableFailure atomic.Pointer[indexFailure]
+	// behindSince is the start of the first pass since the last one that reached the end of its catalog, or nil.
+	behindSince atomic.Pointer[time.Time]
+
+	// Only the goroutine uses the fields below.
+	damagedTables []catalog.PackID
 	// erasedBytes holds the size of each Pack.Erased that is known to be applied to the pack's table.
 	erasedBytes map[catalog.PackID]int64
 }
 
-// readIndexed calls read with the current catalog, and repeats it until the index covers that catalog.
+// readIndexed calls read with the current catalog, and repeats it until the index covers that catalog. See also WithFailover.
 func (s *Shard) readIndexed(ctx context.Context, read func(*catalog.Catalog) error) error {
 	state := s.getCatalog()
 	for {
@@ -46,17 +56,41 @@ func (s *Shard) readIndexed(ctx context.Context, read func(*catalog.Catalog) err
 			return err
 		}
 		s.indexer.demand.Notify()
-		select {
-		case <-advanced:
-			if err := s.checkIndexProgress(); err != nil && !s.isIndexFailureObsolete(state) {
-				return err
-			}
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", err, ctx.Err())
-		case <-s.ctx.Done():
-			return fmt.Errorf("store of shard %s is closed", s.label)
+		if err := s.waitForIndexer(ctx, state, advanced, err); err != nil {
+			return err
 		}
 	}
+}
+
+// waitForIndexer returns nil if a read of state that has failed with readErr, an index.ErrBehind, should be repeated.
+func (s *Shard) waitForIndexer(ctx context.Context, state *catalog.Catalog, advanced <-chan struct{}, readErr error) error {
+	isTableDamaged := errors.Is(readErr, index.ErrTableDamaged)
+	var lagCheckDue <-chan time.Time
+	if canFailOver(ctx) {
+		if isTableDamaged {
+			return fmt.Errorf("shard %s: %w", s.label, readErr)
+		}
+		if err := s.CheckIndexLag(); err != nil {
+			return err
+		}
+		lagCheckDue = time.After(maxIndexLag / 4) // The indexer may be blocked.
+	}
+	select {
+	case <-lagCheckDue:
+		return nil
+	case <-advanced:
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", readErr, ctx.Err())
+	case <-s.ctx.Done():
+		return fmt.Errorf("store of shard %s is closed", s.label)
+	}
+	if err := s.checkIndexProgress(); err != nil && !s.isIndexFailureObsolete(state) {
+		return err
+	}
+	if isTableDamaged {
+		return s.checkFailure(s.indexer.tableFailure.Load())
+	}
+	return nil
 }
 
 // isIndexFailureObsolete reports whether the next attempt skips the position of the last failure, because state no longer has its segment.
@@ -73,6 +107,7 @@ func (s *Shard) isIndexFailureObsolete(state *catalog.Catalog) bool {
 // advanceIndex indexes the log up to the end of the current catalog.
 func (s *Shard) advanceIndex() error {
 	state := s.getCatalog()
+	s.indexer.behindSince.CompareAndSwap(nil, new(time.Now()))
 	s.index.Reconcile(state)
 	reader := s.backend.NewReader()
 	defer reader.Close()
@@ -82,16 +117,14 @@ func (s *Shard) advanceIndex() error {
 		var err error
 		switch {
 		case isSealed && position == pack.GetEndPosition():
-			if len(pack.Erased) > 0 { // The rows may come from a copy that is not erased yet.
-				delete(s.indexer.erasedBytes, pack.ID)
-				s.purger.tableRewriteCount.Store(0)
-			}
+			s.scheduleRowErasure(pack)
 			if err = s.index.FlushPack(pack); err != nil {
 				err = fmt.Errorf("%w: %w", ErrIndexWrite, err)
 			}
 		case position >= state.EndPosition:
+			s.indexer.behindSince.Store(nil)
 			s.recordIndexResult(position, nil)
-			return errors.Join(s.index.RemoveExpired(state), s.eraseRows(state))
+			return errors.Join(s.index.RemoveExpired(state), s.repairTables(state), s.eraseRows(state))
 		case isSealed && position == pack.Position && s.indexWholePack(pack) == nil:
 		default:
 			err = s.indexSegment(reader, pack, position-pack.Position)
@@ -103,9 +136,16 @@ func (s *Shard) advanceIndex() error {
 	return nil
 }
 
+// scheduleRowErasure precedes each write of a pack's table, whose rows may come from a copy that is not erased yet.
+func (s *Shard) scheduleRowErasure(pack catalog.Pack) {
+	if len(pack.Erased) > 0 {
+		delete(s.indexer.erasedBytes, pack.ID)
+		s.purger.tableRewriteCount.Store(0)
+	}
+}
+
 // eraseRows applies Pack.Erased to the tables of state, which must be indexed.
 func (s *Shard) eraseRows(state *catalog.Catalog) error {
-	const maxRoundTime = 50 * time.Millisecond // Readers wait for this goroutine.
 	if s.purger.tableRewriteCount.Load() == state.RewriteCount {
 		return nil
 	}
@@ -116,7 +156,7 @@ func (s *Shard) eraseRows(state *catalog.Catalog) error {
 			if err := s.index.EraseRows(pack); err != nil {
 				return err
 			}
-			if s.indexer.erasedBytes[pack.ID] = pack.Erased.CountBytes(); time.Since(startTime) > maxRoundTime {
+			if s.indexer.erasedBytes[pack.ID] = pack.Erased.CountBytes(); time.Since(startTime) > maxIndexerRoundTime {
 				return nil
 			}
 		}
@@ -128,17 +168,24 @@ func (s *Shard) eraseRows(state *catalog.Catalog) error {
 // indexWholePack uses an existing table of the pack, so that a new replica serves reads long before it has
 // fetched the segments.
 func (s *Shard) indexWholePack(pack catalog.Pack) error {
-	addTable := func(encoded []byte) error {
-		rows, err := table.Decode(encoded)
-		if err == nil {
-			s.index.AddTable(pack, catalog.Extent{End: pack.Length}, rows)
-		}
-		return err
-	}
-	if encoded, err := os.ReadFile(s.index.GetTablePath(pack.ID)); err == nil && addTable(encoded) == nil {
+	addTable := func(rows table.Decoded) { s.index.AddTable(pack, catalog.Extent{End: pack.Length}, rows) }
+	if encoded, err := os.ReadFile(s.index.GetTablePath(pack.ID)); err == nil && useTable(encoded, addTable) == nil {
 		return nil
 	}
-	return s.peers.FetchFromAny(s.ctx, "/tables/"+pack.ID.String(), tableFetchTimeout, addTable)
+	return s.fetchTable(pack.ID, addTable)
+}
+
+// fetchTable calls use with the first valid table of a pack that a peer sends.
+func (s *Shard) fetchTable(id catalog.PackID, use func(table.Decoded)) error {
+	return s.peers.FetchFromAny(s.ctx, "/tables/"+id.String(), tableFetchTimeout, func(encoded []byte) error { return useTable(encoded, use) })
+}
+
+func useTable(encoded []byte, use func(table.Decoded)) error {
+	rows, err := table.Decode(encoded)
+	if err == nil {
+		use(rows)
+	}
+	return err
 }
 
 func (s *Shard) serveTable(writer http.ResponseWriter, request *http.Request) {

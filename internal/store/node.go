@@ -14,8 +14,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -163,6 +165,13 @@ func (node *Node) CheckReady(replicaErr error) error {
 func (node *Node) Close() {
 	node.stopTasks()
 	node.holders.Close()
+}
+
+// listShards returns the open shards in the order of their numbers.
+func (node *Node) listShards() []*Shard {
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(node.shards), func(a, b *Shard) int { return cmp.Compare(a.number, b.number) })
 }
 
 func (node *Node) routeRequest(writer http.ResponseWriter, request *http.Request) {

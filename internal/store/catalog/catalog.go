@@ -104,9 +104,14 @@ func (c *Catalog) ListPacks() []Pack {
 	return append(slices.Clip(c.Sealed), c.Open)
 }
 
+// CountSealedBefore returns the number of sealed packs that end at or before position.
+func (c *Catalog) CountSealedBefore(position int64) int {
+	return sort.Search(len(c.Sealed), func(index int) bool { return c.Sealed[index].GetEndPosition() > position })
+}
+
 // FindPackAt returns the pack that contains position, for StartPosition <= position < EndPosition.
 func (c *Catalog) FindPackAt(position int64) (pack Pack, sealed bool) {
-	index := sort.Search(len(c.Sealed), func(index int) bool { return c.Sealed[index].GetEndPosition() > position })
+	index := c.CountSealedBefore(position)
 	if index == len(c.Sealed) {
 		return c.Open, false
 	}

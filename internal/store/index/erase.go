@@ -1,7 +1,6 @@
 package index
 
 import (
-	"fmt"
 	"os"
 	"slices"
 
@@ -19,7 +18,7 @@ func (x *Index) EraseRows(pack catalog.Pack) error {
 		decoded, err = table.Decode(encoded)
 	}
 	if err != nil {
-		return x.reportIfDamaged(pack.Position, fmt.Errorf("read table of pack %s: %w", pack.ID, err))
+		return x.reportIfTableDamaged(pack.ID, err)
 	}
 	isErased := func(row table.Row) bool { return pack.IsErased(int64(row.PageOffset)) }
 	if !slices.ContainsFunc(decoded.ListRows(), isErased) {

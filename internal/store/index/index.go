@@ -5,9 +5,11 @@
 // again after a restart. A general key-value store was rejected for its cost per trace: see journal/store-index.md.
 //
 // Invariant: the runs cover consecutive positions up to flushedPosition, and memory covers the rest up to position.
-// A reader that finds a damaged file gets ErrBehind, and the next Reconcile rewinds position to before that file.
+// A reader that finds a damaged file gets ErrBehind. For a run, the next Reconcile rewinds position to before that file.
+// A table is replaced alone.
 //
-// One goroutine, the writer, calls Reconcile, AddTable, Skip, FlushPack and RemoveExpired. Any may read.
+// One goroutine, the writer, calls Reconcile, AddTable, Skip, FlushPack, TakeDamagedTables, WriteTable and RemoveExpired.
+// Any may read.
 package index
 
 import (
@@ -47,6 +49,7 @@ type Index struct {
 	logger    *slog.Logger
 	// damagedPosition is a position in the oldest damaged file that expires together with that file, or noDamage.
 	damagedPosition atomic.Int64
+	reportedTables  sync.Map // Maps the catalog.PackID of each damaged table to the error of its read.
 
 	// mutex guards runs, and the writer's changes to the fields after it.
 	mutex           sync.RWMutex

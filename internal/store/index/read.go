@@ -3,7 +3,6 @@ package index
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -73,11 +72,6 @@ func (x *Index) findPagesLocked(state *catalog.Catalog, ids []model.TraceID) ([]
 	return result, nil
 }
 
-// GetTablePath returns the file that holds the table of a sealed pack, once it is indexed.
-func (x *Index) GetTablePath(id catalog.PackID) string {
-	return filepath.Join(x.directory, id.String()+tableSuffix)
-}
-
 // ReadTable calls read with the table of a pack of state. The table may have rows beyond pack.Length. read may hold up
 // the writer, so it must not block or use the Index. It is not called for a pack that has expired in state.
 func (x *Index) ReadTable(state *catalog.Catalog, pack catalog.Pack, read func(*table.Reader) error) error {
@@ -88,7 +82,7 @@ func (x *Index) ReadTable(state *catalog.Catalog, pack catalog.Pack, read func(*
 		return err
 	}
 	if err := readTableFile(x.GetTablePath(pack.ID), read); err != nil {
-		return x.reportIfDamaged(pack.Position, fmt.Errorf("read table of pack %s: %w", pack.ID, err))
+		return x.reportIfTableDamaged(pack.ID, err)
 	}
 	return nil
 }

@@ -49,18 +49,11 @@ func (x *Index) Skip(pack catalog.Pack, lost catalog.Extent) {
 
 // FlushPack moves the index of a sealed pack, which ends at the index's position, from memory to files.
 func (x *Index) FlushPack(pack catalog.Pack) error {
-	if err := os.MkdirAll(x.directory, 0o700); err != nil {
-		return err
-	}
-	// The rename keeps a concurrent reader from seeing a partial file during a rebuild.
-	path := x.GetTablePath(pack.ID)
 	encoded := x.openTable.AppendTo(bufferpool.Bytes.Get(x.openTable.GetMaxEncodedSize()))
-	err := os.WriteFile(path+temporarySuffix, encoded, 0o600)
-	if bufferpool.Bytes.Put(encoded); err == nil {
-		err = os.Rename(path+temporarySuffix, path)
-	}
+	err := x.WriteTable(pack.ID, encoded)
+	bufferpool.Bytes.Put(encoded)
 	if err != nil {
-		return fmt.Errorf("write table of pack %s: %w", pack.ID, err)
+		return err
 	}
 	written, err := writeRun(x.directory, runInfo{start: pack.Position, end: x.position, lastPack: pack.ID}, x.openEntries.iterateSorted())
 	if err != nil {
