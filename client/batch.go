@@ -16,8 +16,10 @@ import (
 const (
 	// MaxBatchSize is the limit on the IDs of one GetTraces call.
 	MaxBatchSize = 1000
-	// BatchFormatVersion is the first byte of a batch response (docs/formats/trace-batch.md).
-	BatchFormatVersion = 2
+	// BatchFormatVersion is the newest format of a batch response (docs/formats/trace-batch.md), whose first byte is its version.
+	BatchFormatVersion = 3
+	// DefaultBatchFormatVersion answers a request that names no version.
+	DefaultBatchFormatVersion = 2
 )
 
 // The kinds of records.
@@ -36,12 +38,14 @@ const (
 // BatchRequest is the body of POST /api/v1/traces/batch.
 type BatchRequest struct {
 	TraceIDs []TraceID `json:"trace_ids"`
+	// FormatVersion is the newest version that the caller can decode.
+	FormatVersion int `json:"format_version,omitempty"`
 }
 
 // GetTraces reads up to MaxBatchSize traces in one request, at a fraction of the cost of GetTrace.
 // The result has one element per ID, which is nil if no trigger was accepted or retention expired it.
 func (c *Client) GetTraces(ctx context.Context, ids []TraceID) ([]*Trace, error) {
-	response, err := c.sendRequest(ctx, http.MethodPost, "/api/v1/traces/batch", BatchRequest{TraceIDs: ids})
+	response, err := c.sendRequest(ctx, http.MethodPost, "/api/v1/traces/batch", BatchRequest{TraceIDs: ids, FormatVersion: BatchFormatVersion})
 	if err != nil {
 		return nil, err
 	}
@@ -50,17 +54,21 @@ func (c *Client) GetTraces(ctx context.Context, ids []TraceID) ([]*Trace, error)
 }
 
 // AppendBatchRecord appends the record of one trace in a batch response. trace is nil if it was not found.
-func AppendBatchRecord(dst []byte, trace *Trace) []byte {
+func AppendBatchRecord(dst []byte, version byte, trace *Trace) []byte {
 	if trace == nil {
 		return appendRecordHeader(dst, recordNotFound, 0)
 	}
-	return append(AppendBatchRecordStart(dst, trace, len(trace.Protobuf)), trace.Protobuf...)
+	return append(AppendBatchRecordStart(dst, version, trace, len(trace.Protobuf)), trace.Protobuf...)
 }
 
 // AppendBatchRecordStart appends all of a trace's record except its spans, which must follow with protobufBytes bytes.
-func AppendBatchRecordStart(dst []byte, trace *Trace, protobufBytes int) []byte {
+func AppendBatchRecordStart(dst []byte, version byte, trace *Trace, protobufBytes int) []byte {
 	start := len(dst)
-	dst = appendCount(appendTrace(appendRecordHeader(dst, recordTrace, 0), trace), protobufBytes)
+	dst = appendTrace(appendRecordHeader(dst, recordTrace, 0), trace)
+	if version > DefaultBatchFormatVersion {
+		dst = appendVersion3Fields(dst, trace)
+	}
+	dst = appendCount(dst, protobufBytes)
 	binary.LittleEndian.PutUint32(dst[start+1:], uint32(len(dst)-start-recordHeaderBytes+protobufBytes))
 	return dst
 }
@@ -100,6 +108,14 @@ func appendTrace(dst []byte, trace *Trace) []byte {
 	return dst
 }
 
+func appendVersion3Fields(dst []byte, trace *Trace) []byte {
+	dst = appendOptionalTime(codec.AppendBool(appendStrings(dst, trace.Gap), trace.Deferred), trace.GrantedAt)
+	for _, missing := range trace.Missing {
+		dst = codec.AppendBool(dst, missing.Unverified)
+	}
+	return dst
+}
+
 func appendStrings(dst []byte, values ...string) []byte {
 	for _, value := range values {
 		dst = codec.AppendBytes(dst, value)
@@ -123,16 +139,17 @@ func appendOptionalTime(dst []byte, value time.Time) []byte {
 // batchDecoder interns strings, because the traces of a batch repeat a few host and trigger names.
 type batchDecoder struct {
 	codec.Reader
+	version byte
 	strings map[string]string
 }
 
 func decodeBatch(response io.Reader, ids []TraceID) ([]*Trace, error) {
 	input := bufio.NewReaderSize(response, batchBufferBytes)
 	version, err := input.ReadByte()
-	if err == nil && version != BatchFormatVersion {
-		err = fmt.Errorf("format version is %d, expected %d", version, BatchFormatVersion)
+	if err == nil && (version < DefaultBatchFormatVersion || version > BatchFormatVersion) {
+		err = fmt.Errorf("format version is %d, expected %d to %d", version, DefaultBatchFormatVersion, BatchFormatVersion)
 	}
-	decoder, traces := batchDecoder{strings: map[string]string{}}, make([]*Trace, len(ids))
+	decoder, traces := batchDecoder{version: version, strings: map[string]string{}}, make([]*Trace, len(ids))
 	for index := 0; err == nil && index < len(ids); index++ {
 		traces[index], err = decoder.readRecord(input, ids[index])
 	}
@@ -186,6 +203,12 @@ func (d *batchDecoder) readTrace(id TraceID) *Trace {
 	trace.Warnings = readList(d, func() Warning {
 		return Warning{Kind: d.readText(), Host: d.readText(), SpanID: d.readText()}
 	})
+	if d.version > DefaultBatchFormatVersion {
+		trace.Gap, trace.Deferred, trace.GrantedAt = d.readText(), d.ReadBool(), d.readOptionalTime()
+		for index := range trace.Missing {
+			trace.Missing[index].Unverified = d.ReadBool()
+		}
+	}
 	trace.Protobuf = d.ReadBytes()
 	return trace
 }

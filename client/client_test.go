@@ -21,8 +21,9 @@ func buildBatch() (traces []*Trace, ids []TraceID, encoded []byte) {
 		Missing: []Missing{
 			{Host: "c", Reason: "evicted", Confirmed: true, Detail: "1 of 2 spans overwritten"},
 			{Host: "a", Reason: ReasonCallUnresolved, SpanID: "0000000000000001", Destination: "api.partner.example"},
+			{Host: "d", Reason: "unreachable", Unverified: true},
 		},
-		WatchedUntil: at.Add(time.Minute), FirstFinishedAt: at,
+		WatchedUntil: at.Add(time.Minute), FirstFinishedAt: at, Gap: GapConfirmed, GrantedAt: at,
 		Warnings: []Warning{{Kind: "span_id_reused", Host: "d", SpanID: "01"}},
 		Protobuf: []byte("spans"),
 	}}
@@ -32,9 +33,18 @@ func buildBatch() (traces []*Trace, ids []TraceID, encoded []byte) {
 func encodeBatch(traces []*Trace) []byte {
 	encoded := []byte{BatchFormatVersion}
 	for _, trace := range traces {
-		encoded = AppendBatchRecord(encoded, trace)
+		encoded = AppendBatchRecord(encoded, BatchFormatVersion, trace)
 	}
 	return encoded
+}
+
+func TestBatchOfVersion2LacksTheLaterFields(t *testing.T) {
+	traces, ids, _ := buildBatch()
+	actual, err := decodeBatch(bytes.NewReader(AppendBatchRecord([]byte{2}, 2, traces[1])), ids[1:])
+	traces[1].Gap, traces[1].GrantedAt, traces[1].Missing[2].Unverified = "", time.Time{}, false
+	if err != nil || !reflect.DeepEqual(actual, traces[1:]) {
+		t.Fatalf("decoded %+v, %v; expected %+v", actual, err, traces[1:])
+	}
 }
 
 func TestBatchRoundTripAndTruncation(t *testing.T) {

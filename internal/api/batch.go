@@ -28,13 +28,14 @@ func (e endpoints) getTraceBatch(writer http.ResponseWriter, request *http.Reque
 	}
 	auditTraces(request, "", batch.TraceIDs)
 	stream, isInRecord := e.newStream(writer, request, batchContentType), false
-	stream.WriteByte(client.BatchFormatVersion)
+	version := byte(min(max(batch.FormatVersion, client.DefaultBatchFormatVersion), client.BatchFormatVersion))
+	stream.WriteByte(version)
 	err := e.forEachTrace(request.Context(), batch.TraceIDs, func(trace *client.Trace, spans *assembly.Assembler) error {
 		if trace == nil {
-			stream.Write(client.AppendBatchRecord(stream.AvailableBuffer(), nil))
+			stream.Write(client.AppendBatchRecord(stream.AvailableBuffer(), version, nil))
 			return nil
 		}
-		stream.Write(client.AppendBatchRecordStart(stream.AvailableBuffer(), trace, spans.GetProtobufSize()))
+		stream.Write(client.AppendBatchRecordStart(stream.AvailableBuffer(), version, trace, spans.GetProtobufSize()))
 		err := spans.ForEachChunk(request.Context(), func(protobuf []byte) error {
 			stream.Write(protobuf)
 			return stream.flushIfFull()

@@ -45,7 +45,7 @@ func TestDeletionListsAnUnreadableTraceAsAPossibleMatch(t *testing.T) {
 					body = client.AppendBatchError(body, &client.Error{StatusCode: http.StatusTooManyRequests, Message: describeRefusal(id).Error()})
 					break
 				}
-				body = client.AppendBatchRecord(body, &client.Trace{TraceID: id, Protobuf: spans.AppendRequest(nil)})
+				body = client.AppendBatchRecord(body, client.BatchFormatVersion, &client.Trace{TraceID: id, Protobuf: spans.AppendRequest(nil)})
 			}
 			_, _ = writer.Write(body)
 		})

@@ -53,6 +53,7 @@ type TraceHeader struct {
 	Revision            uint32
 	Status              Status
 	ConfirmedLoss       bool
+	Gap                 Gap   // Derived for a search result, and not stored.
 	AcceptedAtUnixMicro int64 // Of the first trigger.
 	StartUnixNano       uint64
 	EndUnixNano         uint64

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/table"
@@ -293,6 +294,7 @@ func (s *searcher) addTrace(trace *tracePages, row *model.TraceHeader) error {
 		if s.pending != nil {
 			header.Status = s.pending.GetStatus(revisions)
 		}
+		header.Gap, _ = manifest.GetGap(&revisions[len(revisions)-1]) // A read of the trace reports the error.
 		s.addIfMatching(header)
 	}
 	return err

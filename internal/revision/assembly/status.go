@@ -51,6 +51,11 @@ func describeTrace(latest *manifest.Manifest, stored *model.StoredTrace) (*clien
 		Missing:   []client.Missing{},
 		Warnings:  []client.Warning{},
 	}
+	gap := model.GapSuspected
+	if len(stored.Revisions) > 0 {
+		gap, _ = manifest.GetGap(&stored.Revisions[len(stored.Revisions)-1]) // ListMissing returns the same error.
+	}
+	trace.Gap = gap.String()
 	pendingIndex := slices.IndexFunc(stored.Pending, func(trigger model.Trigger) bool { return trigger.Name != "" })
 	if len(stored.Revisions) == 0 || latest.Status == model.StatusCollecting || pendingIndex >= 0 && !isStatusDue(latest, stored.Pending[pendingIndex]) {
 		return trace, nil
@@ -68,7 +73,7 @@ func describeTrace(latest *manifest.Manifest, stored *model.StoredTrace) (*clien
 	}
 	for _, missing := range entries {
 		trace.Missing = append(trace.Missing, client.Missing{
-			Host: missing.Host, Reason: string(missing.Reason), Confirmed: missing.Confirmed, Detail: missing.Detail,
+			Host: missing.Host, Reason: string(missing.Reason), Confirmed: missing.Confirmed, Detail: missing.Detail, Unverified: missing.IsUnverified(),
 			SpanID: formatSpanID(missing.SpanID), Destination: missing.Destination,
 		})
 	}

@@ -12,6 +12,7 @@ func SummarizeTrace(header *model.TraceHeader) client.Summary {
 	summary := client.Summary{
 		TraceID:       header.TraceID,
 		Status:        header.Status.String(),
+		Gap:           header.Gap.String(),
 		ConfirmedLoss: header.ConfirmedLoss,
 		HasError:      header.Terms.Contains(model.TermError, nil),
 		AcceptedAt:    convertTime(header.AcceptedAtUnixMicro),

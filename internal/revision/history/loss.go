@@ -135,7 +135,7 @@ func CreateLostRevision(id model.TraceID, writtenAtUnixMicro int64) model.Revisi
 		Status: model.StatusIncomplete, StoredAtUnixMicro: writtenAtUnixMicro, Facts: manifest.Facts{HasGap: true},
 		Evidence: manifest.EvidenceInferred, Gaps: []manifest.Missing{newStorageGap(ConfirmedLoss, LostSegmentDetail)},
 	}
-	header := model.TraceHeader{TraceID: id, Status: stored.Status, ConfirmedLoss: true, AcceptedAtUnixMicro: writtenAtUnixMicro}
+	header := model.TraceHeader{TraceID: id, Status: stored.Status, ConfirmedLoss: true, Gap: model.GapConfirmed, AcceptedAtUnixMicro: writtenAtUnixMicro}
 	return model.Revision{Header: header, Manifest: stored.Append(nil)}
 }
 

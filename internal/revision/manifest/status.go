@@ -97,8 +97,10 @@ func (m *Manifest) ListUnverified(shared []byte) (unverified []*Exception, err e
 
 // DescribeMissing returns the entry of a trace to which the exception applies.
 func (e *Exception) DescribeMissing() Missing {
-	return Missing{Host: e.Host, Reason: e.Reason, Detail: "the host cannot prove that it had no further span"}
+	return Missing{Host: e.Host, Reason: e.Reason, Detail: unverifiedDetail}
 }
+
+const unverifiedDetail = "the host cannot prove that it had no further span"
 
 func (m *Manifest) isOriginWithoutRecords(name string) bool {
 	return slices.ContainsFunc(m.Triggers, func(trigger model.Trigger) bool { return trigger.Host == name && !trigger.FromCoordinator }) &&
