@@ -17,7 +17,7 @@ const (
 	FeedKeyBytes = 5
 )
 
-// FeedKey is the 40-bit fingerprint of a trace in the trigger feed and in a host's set of overwritten traces.
+// FeedKey is the 40-bit fingerprint of a trace in the trigger feed.
 type FeedKey uint64
 
 // FeedKey returns the upper 40 bits of Hash.
@@ -152,7 +152,7 @@ type FeedAck struct {
 	// keys matches, or a pin whose update is delayed. The leader answers each with a PinRequest, or with a final Release
 	// whose PinID is zero if the trace was not triggered.
 	Matches []TraceID
-	// Overwritten lists the keys for which the host has discarded records that no pin or revision holds.
+	// Overwritten lists the traces with a key of the feed, of which the host has discarded records that no pin or revision holds.
 	Overwritten []OverwrittenTrace
 	// Refusals counts the triggers that the host has refused itself and not yet reported: under a Grant of this
 	// shard, or for another cause in any shard.
@@ -174,8 +174,17 @@ const MaxWrappedHistoryAge = UnlimitedAge / 2
 
 // OverwrittenTrace is a match in a host's set of overwritten traces.
 type OverwrittenTrace struct {
-	Key FeedKey
-	Age time.Duration // The trace's last record on the host is at least this old.
+	// Hash is TraceID.Hash. The trace is the triggered one only if all of it is equal, not just the key.
+	Hash uint64
+	Age  time.Duration // The trace's last record on the host is at least this old.
+}
+
+// FeedKey returns the key that the trace has matched.
+func (trace OverwrittenTrace) FeedKey() FeedKey { return FeedKey(trace.Hash >> 24) }
+
+// Shard returns TraceID.Shard of the trace.
+func (trace OverwrittenTrace) Shard(shardCount int) int {
+	return int(uint32(trace.Hash) % uint32(shardCount))
 }
 
 // RefusalCount counts the refused triggers of one name.

@@ -137,7 +137,8 @@ func TestBufferOfVersion2Opens(t *testing.T) {
 	opened.FinishAck(func(*model.Report) {}, ack)
 	require.EqualValues(t, feedPosition, ack.Position)
 	require.Equal(t, []model.TraceID{arrivedID, watchedID}, ack.Matches)
-	require.Len(t, ack.Overwritten, 1)
+	require.True(t, ack.HasCoverage)
+	require.Less(t, opened.GetCoverage().HistoryAge, model.UnlimitedAge, "the history starts after the overwritten trace")
 }
 
 // openAndCheckBuffer reads and releases the traces of writeBuffer.

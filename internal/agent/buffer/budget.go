@@ -1,5 +1,7 @@
 package buffer
 
+import "github.com/dalmora-pay/retrace/internal/agent/fingerprint"
+
 // The range of Options.SizeBytes.
 const (
 	MinSizeBytes = 8_000_000
@@ -21,10 +23,16 @@ func getArenaBudget(sizeBytes int64) int {
 // 250,000 for 64 MB and about 690,000 for 1 GB. The pins of an OTLP storm last 7 s each.
 func getMaxPinCount(sizeBytes int64) int { return int(min(sizeBytes/160, 220_000+sizeBytes/2125)) }
 
-// getOverwrittenSetBytes returns the memory of the set of overwritten traces, which takes 5.3 bytes for each: 10% of up
-// to 64 MB, and 27 MB of 1 GB. With the summaries, that covers 10 minutes of 10,000 traces per second.
+// getOverwrittenSetBytes returns the memory of the set of overwritten traces, without its extension: 10% of up to 64 MB, and
+// 27 MB of 1 GB. The set takes 9.1 bytes for each trace.
 func getOverwrittenSetBytes(sizeBytes int64) int {
 	return int(min(sizeBytes/10, 5_000_000+sizeBytes*22/1000))
+}
+
+// getOverwrittenExtensionBytes returns the further memory of that set: none up to 66 MB, and 19 MB of 1 GB. With the summaries,
+// the set then covers 10 minutes of 10,000 traces per second.
+func getOverwrittenExtensionBytes(sizeBytes int64) int {
+	return min(int(max(sizeBytes*21/1000-1_400_000, 0)), fingerprint.GetMaxExtensionBytes(getOverwrittenSetBytes(sizeBytes)))
 }
 
 // getTriggerSetBytes returns the memory of the set of triggers: 4 MB of 64 MB, for 3,000,000 triggers, and 18 MB of 1 GB,

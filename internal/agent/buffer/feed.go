@@ -21,9 +21,12 @@ const (
 	MaxShardCount = 4096
 	// keyBatchSize is the number of keys whose cache misses overlap.
 	keyBatchSize = 64
-	// keyCacheShare is the inverse of the key cache's size relative to the buffer's. From 64 MB on, the cache holds most keys
-	// of the last second at 120,000 triggers/s.
-	keyCacheShare = 30
+	// The key cache has an entry of 4 bytes for each bytesPerCachedKey of the buffer. From 64 MB on, a key stays for the
+	// export wait at 120,000 triggers/s.
+	bytesPerCachedKey = 64
+	maxCachedKeyCount = 1 << 20
+	// filterShare is the inverse of the size of the key cache's filter relative to the buffer's.
+	filterShare = 60
 	// The traces of a buffer above maxFilteredBytes would set most bits of the key cache's filter, and make rebuilding it a
 	// long pause (journal/agent-cpu.md).
 	maxFilteredBytes = 128_000_000
@@ -43,6 +46,7 @@ type feedState struct {
 	keyCache     *fingerprint.KeyCache
 	candidates   [2 * keyBatchSize]model.FeedKey
 	matches      []model.TraceID
+	overwrites   []fingerprint.Match
 	historyStart summary.Time
 	shards       []shardState
 	share        pinShare
@@ -178,12 +182,16 @@ func (b *Buffer) GetShardTime(id model.TraceID) time.Duration {
 	return b.trailer.shards[id.Shard(len(b.feed.shards))].getTime(b.clock.Now)
 }
 
+func newKeyCache(sizeBytes int64) *fingerprint.KeyCache {
+	filterBytes := 0
+	if sizeBytes <= maxFilteredBytes {
+		filterBytes = int(sizeBytes / filterShare)
+	}
+	return fingerprint.NewKeyCache(filterBytes, int(min(sizeBytes/bytesPerCachedKey, maxCachedKeyCount)))
+}
+
 func (b *Buffer) prepareFilter() {
-	switch cache := b.feed.keyCache; {
-	case !cache.NeedsRebuild():
-	case b.options.SizeBytes > maxFilteredBytes:
-		cache.DisableFilter()
-	default:
+	if cache := b.feed.keyCache; cache.NeedsRebuild() {
 		cache.RebuildFilter(b.overwritten, b.ring.IterateTraces)
 	}
 }
@@ -226,14 +234,17 @@ func (b *Buffer) matchKeys(keys []model.FeedKey, ack *model.FeedAck) {
 	}
 	for ; overwrittenCandidates != 0; overwrittenCandidates &= overwrittenCandidates - 1 {
 		key := keys[bits.TrailingZeros64(overwrittenCandidates)]
-		if state, arrivedBy := b.overwritten.Find(key); state != fingerprint.StateAbsent {
+		b.feed.overwrites = b.overwritten.AppendMatches(b.feed.overwrites[:0], key)
+		for _, overwrite := range b.feed.overwrites {
 			id, isWhole := b.pins.FindPin(key)
 			if id != (model.TraceID{}) && !slices.Contains(matches[start:], id) {
 				matches = append(matches, id)
 			}
-			isStoredRemainder := func(id model.TraceID) bool { return id.FeedKey() == key && b.isStoredRemainder(id) }
-			if !isWhole && (state != fingerprint.StateLost || !slices.ContainsFunc(matches[start:], isStoredRemainder)) {
-				ack.Overwritten = append(ack.Overwritten, model.OverwrittenTrace{Key: key, Age: arrivedBy.GetAge(b.clock.Now)})
+			isPinned := isWhole && id.Hash() == overwrite.Hash
+			isStoredRemainder := func(id model.TraceID) bool { return id.Hash() == overwrite.Hash && b.isStoredRemainder(id) }
+			isStored := overwrite.State == fingerprint.StateLost && slices.ContainsFunc(matches[start:], isStoredRemainder)
+			if !isPinned && !isStored {
+				ack.Overwritten = append(ack.Overwritten, model.OverwrittenTrace{Hash: overwrite.Hash, Age: overwrite.ArrivedBy.GetAge(b.clock.Now)})
 			}
 		}
 	}

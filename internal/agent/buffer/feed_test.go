@@ -175,7 +175,7 @@ func TestOverwrittenTraceIsReported(t *testing.T) {
 	for index, id := range []model.TraceID{forgotten, revisited} {
 		report := f.pinTrace(id)
 		require.Equal(t, model.ReportAnswer|model.ReportOverwritten, report.Flags)
-		require.Equal(t, model.OverwrittenTrace{Key: id.FeedKey(), Age: report.OverwrittenAge}, ack.Overwritten[index])
+		require.Equal(t, model.OverwrittenTrace{Hash: id.Hash(), Age: report.OverwrittenAge}, ack.Overwritten[index])
 		require.GreaterOrEqual(t, report.OverwrittenAge, time.Hour)
 		require.LessOrEqual(t, report.OverwrittenAge, writtenAt.GetAge(f.clock.Now))
 	}
@@ -195,7 +195,7 @@ func TestStoredTraceIsNotReportedAsOverwrittenBetweenTheEvictionsOfItsFragments(
 	f.addVisit(id, 2, 1, 100)
 	f.releaseReport(f.pinTrace(id), true)
 	f.fillUntil(500, func() bool { return f.ring.GetEvictionTime() > startedAt })
-	state, _ := f.overwritten.Find(id.FeedKey())
+	state, _ := f.overwritten.Find(id.Hash())
 	require.Equal(t, fingerprint.StateLost, state)
 	require.Empty(t, f.feedTraces(id).Overwritten)
 }

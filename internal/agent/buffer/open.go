@@ -29,7 +29,7 @@ const (
 	bufferFileName = "buffer"
 	spillFileName  = "pins"
 	formatMagic    = 0x46425452 // "RTBF" in little-endian order.
-	formatVersion  = 2
+	formatVersion  = 3
 
 	maxRecoveryDuration = 5 * time.Second
 )
@@ -89,7 +89,7 @@ func Open(options Options) (*Buffer, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	b := &Buffer{options: options, exportWait: settings.DefaultExportWait}
-	b.feed.keyCache = fingerprint.NewKeyCache(int(options.SizeBytes / keyCacheShare))
+	b.feed.keyCache = newKeyCache(options.SizeBytes)
 	_, err := os.Stat(filepath.Join(options.SpillDirectory, spillFileName))
 	b.hadPredecessor = err == nil
 	if b.file, err = mapped.OpenUnlocked(options.Directory, bufferFileName); err != nil {
@@ -172,11 +172,11 @@ func (b *Buffer) assembleParts() {
 	roots := mapped.Cut[uint32](&memory, getMaxPinCount(b.options.SizeBytes)+1)
 	arenaMemory := mapped.Cut[byte](&memory, getArenaBudget(b.options.SizeBytes))
 	b.ring = ring.New(memory, b.options.Compression)
-	memory = b.getReservedMemory()
+	memory = b.getTrailerMemory()
 	b.trailer = &mapped.Cut[trailer](&memory, 1)[0]
 	b.arena = arena.New(arenaMemory, mapped.Cut[byte](&memory, getSpillLogBytes(b.options.SizeBytes)), b.spillFile, int(b.options.SpillBytes))
 	arrivals := mapped.Cut[model.TraceID](&memory, getMaxArrivalCount(b.options.SizeBytes))
-	b.overwritten = fingerprint.NewOverwrittenSet(mapped.Cut[byte](&memory, getOverwrittenSetBytes(b.options.SizeBytes)))
+	b.overwritten = fingerprint.NewOverwrittenSet(mapped.Cut[byte](&memory, getOverwrittenSetBytes(b.options.SizeBytes)), b.getExtensionMemory())
 	b.triggers = fingerprint.NewTriggerSet(memory)
 	b.pins = pin.NewTable(pin.Options{
 		Ring: b.ring, Arena: b.arena, Clock: &b.clock, Roots: roots, LastPinID: &b.header.lastPinID, Redact: b.options.Redact,
@@ -185,24 +185,34 @@ func (b *Buffer) assembleParts() {
 	})
 }
 
-// getReservedMemory returns the end of the file, from the trailer on. In format version 1 it belongs to the ring.
-func (b *Buffer) getReservedMemory() []byte {
+// getExtensionMemory returns the extension of the set of overwritten traces, which precedes the trailer. Before format version 3
+// it belongs to the ring.
+func (b *Buffer) getExtensionMemory() []byte {
+	end := len(b.file.Data) - len(b.getTrailerMemory())
+	return b.file.Data[end-getOverwrittenExtensionBytes(b.options.SizeBytes) : end]
+}
+
+// getTrailerMemory returns the end of the file, from the trailer on. In format version 1 it belongs to the ring.
+func (b *Buffer) getTrailerMemory() []byte {
 	size := b.options.SizeBytes
 	reservedBytes := int(unsafe.Sizeof(trailer{})) + getSpillLogBytes(size) +
 		getMaxArrivalCount(size)*len(model.TraceID{}) + getOverwrittenSetBytes(size) + getTriggerSetBytes(size)
 	return b.file.Data[(len(b.file.Data)-reservedBytes)&^(mapped.Alignment-1):]
 }
 
-// attachTrailer takes the reserved memory from the ring, and initializes it if the file is new or has format version 1.
+// attachTrailer takes the extension and the trailer's memory from the ring, and initializes what a new file or an earlier
+// format version lacks. Version 2 has only the keys of its overwritten traces, so its history starts again.
 func (b *Buffer) attachTrailer() {
-	b.ring.ReserveTail(len(b.getReservedMemory()), b.overwritten)
-	if b.header.version != formatVersion {
-		clear(b.getReservedMemory())
-		b.overwritten.Initialize(b.ring.GetEvictionTime())
+	b.ring.ReserveTail(len(b.getExtensionMemory())+len(b.getTrailerMemory()), b.overwritten)
+	if b.header.version < 2 {
+		clear(b.getTrailerMemory())
 		kinds, lastRecordAt := b.ring.DescribeInput()
 		b.trailer.input.recordSpan(lastRecordAt, kinds)
 		b.trailer.input.lastRecordAt = lastRecordAt
 		b.trailer.input.lastUnlinkedVisitAt = lastRecordAt // Version 1 did not record it.
+	}
+	if b.header.version < 3 {
+		b.overwritten.Initialize(b.ring.GetEvictionTime())
 		mapped.Commit(&b.header.version, formatVersion)
 	}
 }

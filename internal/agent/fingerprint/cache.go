@@ -3,9 +3,8 @@ package fingerprint
 import (
 	"encoding/binary"
 	"iter"
-	"math"
+	"math/bits"
 	"slices"
-	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -13,80 +12,92 @@ import (
 )
 
 const (
-	// Bits 8 and up of a key select its line. With minLineCount lines, a line and an entry determine the key. With
-	// maxLineCount, a line and a filter bit use all the 23 bits that an OverwrittenSet stores.
-	minLineCount = 1 << 8
-	maxLineCount = 1 << 15
-	// maxNewTracesPerLine bounds the stale bits of the filter, at a sixteenth of all bits.
-	maxNewTracesPerLine = 16
+	// maxFilterBytes has one bit for each value of the 23 key bits that an OverwrittenSet stores.
+	maxFilterBytes = 1 << 20
+	// filterBitsPerNewTrace bounds the stale bits of the filter, at a sixteenth of all bits.
+	filterBitsPerNewTrace = 16
+
+	// The upper bits of a key select its queue, and the others are its entry. A lookup scans about 1 KiB.
+	entryBits  = 28
+	queueCount = 1 << (8*model.FeedKeyBytes - entryBits)
 )
 
-// cacheLine is one cache line.
-type cacheLine struct {
-	filter     [4]uint64 // One bit for each value of a key's lowest byte.
-	recentKeys [8]uint32 // Newest first.
-}
-
-// KeyCache puts two structures in the one cache line that a key of the feed touches:
+// KeyCache has two structures that precede the sets:
 //
 //   - A filter of the traces that the host holds or has overwritten. It rules out most keys, and so saves their lookups in
 //     three larger tables.
 //   - An exact cache of the latest keys. Unlike TriggerSet it has no false match, so a trace that it contains can be
-//     reported without asking the leader.
+//     reported without asking the leader. It consists of long queues, so all keys stay for nearly the same time.
 type KeyCache struct {
-	lines []cacheLine
+	memory      []byte
+	filter      []uint64 // Indexed by the lowest bits of a key. If it is empty, every key passes.
+	nextIndexes []uint16 // By queue.
+	entries     []uint32 // queueLength for each queue. An unused one is zero.
+	queueLength int
 	// remainingTraceCount is the number of calls of AddTrace after which the filter is due to be rebuilt.
 	remainingTraceCount int
 }
 
-// NewKeyCache returns a cache of 16 KiB to 2 MiB, and within that range at most maxBytes. Its filter must be built.
-func NewKeyCache(maxBytes int) *KeyCache {
-	lineCount := minLineCount
-	for lineCount < maxLineCount && 2*lineCount*int(unsafe.Sizeof(cacheLine{})) <= maxBytes {
-		lineCount *= 2
+// NewKeyCache returns a cache of about keyCount keys, with a filter of at most filterBytes, which must be built. Zero selects no filter.
+func NewKeyCache(filterBytes, keyCount int) *KeyCache {
+	c := &KeyCache{queueLength: max(keyCount/queueCount, 1)}
+	if filterBytes >= mapped.Alignment {
+		filterBytes = min(1<<(bits.Len(uint(filterBytes))-1), maxFilterBytes)
+	} else {
+		filterBytes = 0
 	}
-	return &KeyCache{lines: make([]cacheLine, lineCount)}
+	c.SetMemory(make([]byte, filterBytes+queueCount*(2+4*c.queueLength)))
+	return c
 }
 
-// GetMemory returns the cache's lines. A new cache of the same size may continue from a copy.
-func (c *KeyCache) GetMemory() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(&c.lines[0])), len(c.lines)*int(unsafe.Sizeof(cacheLine{})))
-}
+// GetMemory returns the cache's content. A new cache of the same size may continue from a copy.
+func (c *KeyCache) GetMemory() []byte { return c.memory }
 
-// SetMemory replaces the cache's lines with memory, which has the length of GetMemory. Its filter must be built.
+// SetMemory replaces the cache's content with memory, which has the length of GetMemory. Its filter must be built.
 func (c *KeyCache) SetMemory(memory []byte) {
-	c.lines, c.remainingTraceCount = mapped.Cut[cacheLine](&memory, len(c.lines)), 0
+	c.memory = memory
+	c.nextIndexes = mapped.Cut[uint16](&memory, queueCount)
+	c.entries = mapped.Cut[uint32](&memory, queueCount*c.queueLength)
+	if len(memory) > 0 {
+		c.filter = mapped.Cut[uint64](&memory, len(memory)/8)
+	}
+	c.remainingTraceCount = 0
 }
 
 // Reset discards the keys and the filter.
 func (c *KeyCache) Reset() {
-	clear(c.lines)
+	clear(c.memory)
 	c.remainingTraceCount = 0
 }
 
-func (c *KeyCache) getLine(fingerprint model.Fingerprint) *cacheLine {
-	return &c.lines[int(fingerprint)&(len(c.lines)-1)]
+func (c *KeyCache) getFilterWord(key model.FeedKey) *uint64 {
+	return &c.filter[int(key/64)&(len(c.filter)-1)]
 }
 
-// Prefetch starts to load the lines of the keys with these fingerprints into the CPU cache.
+// Prefetch starts to load the filter's part for the keys with these fingerprints into the CPU cache.
 func (c *KeyCache) Prefetch(fingerprints []model.Fingerprint) {
+	if len(c.filter) == 0 {
+		return
+	}
 	for _, fingerprint := range fingerprints {
-		prefetch.LoadValue(c.getLine(fingerprint))
+		prefetch.LoadValue(c.getFilterWord(model.FeedKey(fingerprint) << 8))
 	}
 }
 
 // AddTrace adds the key of a trace to the filter.
 func (c *KeyCache) AddTrace(key model.FeedKey) {
-	c.getLine(key.Fingerprint()).filter[key/64%4] |= 1 << (key % 64)
-	c.remainingTraceCount--
+	if len(c.filter) > 0 {
+		*c.getFilterWord(key) |= 1 << (key % 64)
+		c.remainingTraceCount--
+	}
 }
 
-// NeedsRebuild reports whether RebuildFilter or DisableFilter must precede AddKeys.
-func (c *KeyCache) NeedsRebuild() bool { return c.remainingTraceCount <= 0 }
+// NeedsRebuild reports whether RebuildFilter must precede AddKeys.
+func (c *KeyCache) NeedsRebuild() bool { return len(c.filter) > 0 && c.remainingTraceCount <= 0 }
 
 // RebuildFilter replaces the filter with one of the overwritten and the held traces.
 func (c *KeyCache) RebuildFilter(overwritten *OverwrittenSet, held iter.Seq[model.TraceID]) {
-	c.fillFilter(0)
+	clear(c.filter)
 	for index := range overwritten.buckets {
 		stored := &overwritten.buckets[index]
 		for slot, entry := range &stored.entries {
@@ -98,38 +109,34 @@ func (c *KeyCache) RebuildFilter(overwritten *OverwrittenSet, held iter.Seq[mode
 	for id := range held {
 		c.AddTrace(id.FeedKey())
 	}
-	c.remainingTraceCount = maxNewTracesPerLine * len(c.lines)
+	c.remainingTraceCount = 64 * len(c.filter) / filterBitsPerNewTrace
 }
 
-// DisableFilter makes the filter pass every key.
-func (c *KeyCache) DisableFilter() {
-	c.fillFilter(math.MaxUint64)
-	c.remainingTraceCount = math.MaxInt
-}
-
-func (c *KeyCache) fillFilter(word uint64) {
-	for index := range c.lines {
-		c.lines[index].filter = [4]uint64{word, word, word, word}
-	}
-}
-
-// encodeRecentKey omits bits 8 to 15, which the line implies.
-func encodeRecentKey(key model.FeedKey) uint32 { return uint32(key>>16)<<8 | uint32(uint8(key)) }
+func encodeEntry(key model.FeedKey) uint32 { return uint32(key)&(1<<entryBits-1) | 1<<entryBits }
 
 // AddKeys adds keys of the feed. It overwrites keys with those that pass the filter, and returns them.
 func (c *KeyCache) AddKeys(keys []model.FeedKey) (candidates []model.FeedKey) {
+	for _, key := range keys {
+		queue := int(key >> entryBits)
+		index := int(c.nextIndexes[queue])
+		if index >= c.queueLength {
+			index = 0
+		}
+		c.entries[queue*c.queueLength+index] = encodeEntry(key)
+		c.nextIndexes[queue] = uint16(index + 1)
+	}
+	if len(c.filter) == 0 {
+		return keys
+	}
 	count := 0
 	for _, key := range keys {
-		line := c.getLine(key.Fingerprint())
-		kept := [7]uint32(line.recentKeys[:])
-		line.recentKeys[0], *(*[7]uint32)(line.recentKeys[1:]) = encodeRecentKey(key), kept
 		keys[count] = key
-		count += int(line.filter[key/64%4] >> (key % 64) & 1)
+		count += int(*c.getFilterWord(key) >> (key % 64) & 1)
 	}
 	return keys[:count]
 }
 
 // ContainsKey reports whether AddKeys was given key and later keys have not displaced it.
 func (c *KeyCache) ContainsKey(key model.FeedKey) bool {
-	return encodeRecentKey(key) != 0 && slices.Contains(c.getLine(key.Fingerprint()).recentKeys[:], encodeRecentKey(key))
+	return slices.Contains(c.entries[int(key>>entryBits)*c.queueLength:][:c.queueLength], encodeEntry(key))
 }

@@ -14,7 +14,7 @@ import (
 const setBytes = 128 << 10
 
 func newOverwrittenSet() *OverwrittenSet {
-	set := NewOverwrittenSet(make([]byte, setBytes))
+	set := NewOverwrittenSet(make([]byte, setBytes), make([]byte, GetMaxExtensionBytes(setBytes)))
 	set.Initialize(0)
 	return set
 }
@@ -27,11 +27,13 @@ func drawKeys(seed uint64, count int) []model.FeedKey {
 	return keys
 }
 
+func makeHash(key model.FeedKey) uint64 { return uint64(key)<<remainderBits | uint64(key)%1009 }
+
 // requireCoverage checks a set to which keys[i] was added with time i+1, and returns the number of keys that it covers.
 func requireCoverage(t *testing.T, set *OverwrittenSet, keys []model.FeedKey) int {
 	forgottenCount, falseMatchCount := int(set.GetForgottenTime()), 0
 	for index, key := range keys {
-		state, arrivedBy := set.Find(key)
+		state, arrivedBy := set.Find(makeHash(key))
 		if index < forgottenCount {
 			falseMatchCount += min(int(state), 1)
 		} else if state == StateAbsent || int(arrivedBy) <= index || state == StateLost && int(arrivedBy) > index+200 {
@@ -45,7 +47,7 @@ func requireCoverage(t *testing.T, set *OverwrittenSet, keys []model.FeedKey) in
 func TestOverwrittenSetHoldsExactlyWhatItCovers(t *testing.T) {
 	set, keys := newOverwrittenSet(), drawKeys(1, 120_000) // The epoch wraps around three times.
 	for index, key := range keys {
-		set.Add(key, Fragment{LastArrivedAt: summary.Time(index + 1), IsFirst: true})
+		set.Add(makeHash(key), Fragment{LastArrivedAt: summary.Time(index + 1), IsFirst: true})
 		if index%9973 == 0 {
 			require.GreaterOrEqual(t, requireCoverage(t, set, keys[:index+1]), min(index+1, setBytes*2/11))
 		}
@@ -55,7 +57,7 @@ func TestOverwrittenSetHoldsExactlyWhatItCovers(t *testing.T) {
 func TestOverwrittenSetReportsShorterCoverageAfterCollisions(t *testing.T) {
 	set, keys := newOverwrittenSet(), []model.FeedKey(nil)
 	for key := range model.FeedKey(2000) { // All have one home bucket.
-		set.Add(key, Fragment{LastArrivedAt: summary.Time(key + 1), IsFirst: true})
+		set.Add(makeHash(key), Fragment{LastArrivedAt: summary.Time(key + 1), IsFirst: true})
 		keys = append(keys, key)
 	}
 	require.LessOrEqual(t, requireCoverage(t, set, keys), maxProbeCount*slotsPerBucket)
@@ -116,7 +118,7 @@ func TestTriggerSetRetention(t *testing.T) {
 
 func TestKeyCacheTellsApartKeysThatDifferInOneBit(t *testing.T) {
 	const key = model.FeedKey(0x12_3456_789a)
-	cache := NewKeyCache(0)
+	cache := NewKeyCache(8<<10, 100_000)
 	cache.RebuildFilter(new(OverwrittenSet), func(func(model.TraceID) bool) {})
 	cache.AddTrace(key)
 	require.Equal(t, []model.FeedKey{key}, cache.AddKeys([]model.FeedKey{key ^ 0x03, key, key ^ 0x300}))
@@ -124,4 +126,59 @@ func TestKeyCacheTellsApartKeysThatDifferInOneBit(t *testing.T) {
 	for bit := range 8 * model.FeedKeyBytes {
 		require.False(t, cache.ContainsKey(key^1<<bit), "bit %d", bit)
 	}
+}
+
+func TestOverwrittenSetTellsApartTracesWithOneKey(t *testing.T) {
+	for _, extensionBytes := range []int{0, 10_000, GetMaxExtensionBytes(setBytes)} {
+		set := NewOverwrittenSet(make([]byte, setBytes), make([]byte, extensionBytes))
+		set.Initialize(0)
+		for _, key := range drawKeys(4, 3000) {
+			first, second, absent := makeHash(key), makeHash(key)^1, makeHash(key)^1<<23
+			set.Add(first, Fragment{IsFirst: true})
+			set.Add(second, Fragment{IsFirst: true})
+			set.AddStored(first, summary.Time(0).Add(time.Hour))
+			state, _ := set.Find(absent)
+			require.Equal(t, StateAbsent, state)
+			require.False(t, set.ContainsStored(absent))
+			var actual []uint64
+			for _, match := range set.AppendMatches(nil, key) {
+				actual = append(actual, match.Hash)
+			}
+			require.ElementsMatch(t, []uint64{first, second}, actual)
+			set.Remove(first)
+			state, _ = set.Find(second)
+			require.Equal(t, StateLost, state)
+		}
+	}
+}
+
+// The sizes are those of a 1 GB buffer.
+func TestFullSetOfOverwrittenTracesHasNoFalseMatchOfAHash(t *testing.T) {
+	set := NewOverwrittenSet(make([]byte, 27_000_000), make([]byte, GetMaxExtensionBytes(27_000_000)))
+	set.Initialize(0)
+	random := rand.NewPCG(1, 2)
+	for range 5_000_000 {
+		set.Add(random.Uint64(), Fragment{LastArrivedAt: 1, IsFirst: true})
+	}
+	require.Zero(t, set.GetForgottenTime())
+	keyMatchCount := 0
+	for range 3_000_000 {
+		hash := random.Uint64()
+		if len(set.AppendMatches(nil, getKey(hash))) > 0 {
+			keyMatchCount++
+			state, _ := set.Find(hash)
+			require.Equal(t, StateAbsent, state)
+		}
+	}
+	require.Greater(t, keyMatchCount, 5)
+}
+
+func TestKeyCacheKeepsKeysForTheExportWaitInAStorm(t *testing.T) {
+	const keysPerSecond, exportWaitSeconds = 120_000, 6
+	cache, keys := NewKeyCache(0, 1_000_000), drawKeys(5, 20*keysPerSecond)
+	cache.AddKeys(keys)
+	for _, key := range keys[len(keys)-exportWaitSeconds*keysPerSecond:][:10_000] {
+		require.True(t, cache.ContainsKey(key))
+	}
+	require.False(t, cache.ContainsKey(keys[0]))
 }

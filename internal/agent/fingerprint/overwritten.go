@@ -36,6 +36,10 @@ const (
 	// An entry is the key's bits 16 to 22, entryHasEarlierSummary and the epoch, from the highest bit down.
 	entryHasEarlierSummary = 1 << 8
 	entryKeyShift          = 9
+
+	remainderBits = 64 - 8*model.FeedKeyBytes
+	bucketBytes   = int(unsafe.Sizeof(bucket{}))
+	rowBytes      = int(unsafe.Sizeof(remainderRow{}))
 )
 
 // State says which records of a trace were overwritten.
@@ -65,22 +69,56 @@ type overwrittenHeader struct {
 	arrivalBounds [256]uint64
 }
 
-// OverwrittenSet holds the traces whose fragments the ring has evicted. A lookup of another trace matches with a
-// probability of about 2e-6.
+// remainder is the part of a trace's hash below its key, in little-endian order.
+type remainder [remainderBits / 8]byte
+
+// remainderRow belongs to one bucket. A lookup reads it only after the key has matched.
+type remainderRow [slotsPerBucket]remainder
+
+// OverwrittenSet holds the model.TraceID.Hash of the traces whose fragments the ring has evicted. The key of another trace
+// matches with a probability of up to 5e-6, and its hash with 3e-13.
 type OverwrittenSet struct {
 	header  *overwrittenHeader
 	buckets []bucket
+	// The buckets' rows are rows and then extensionRows.
+	rows, extensionRows []remainderRow
 }
 
-// NewOverwrittenSet returns the set that memory holds. Call Initialize if memory is zeroed.
-func NewOverwrittenSet(memory []byte) *OverwrittenSet {
-	header := &mapped.Cut[overwrittenHeader](&memory, 1)[0]
-	return &OverwrittenSet{header, mapped.Cut[bucket](&memory, len(memory)/int(unsafe.Sizeof(bucket{})))}
+func getKey(hash uint64) model.FeedKey { return model.FeedKey(hash >> remainderBits) }
+
+func getRemainder(hash uint64) remainder {
+	return remainder{byte(hash), byte(hash >> 8), byte(hash >> 16)}
 }
 
-// Initialize makes zeroed memory an empty set. forgottenAt is the arrival time of the newest record that was
+func (r remainder) completeHash(key model.FeedKey) uint64 {
+	return uint64(key)<<remainderBits | uint64(r[2])<<16 | uint64(r[1])<<8 | uint64(r[0])
+}
+
+// GetMaxExtensionBytes returns the size of an extension with which all of memoryBytes is used for buckets.
+func GetMaxExtensionBytes(memoryBytes int) int { return memoryBytes / bucketBytes * rowBytes }
+
+// NewOverwrittenSet returns the set that memory and extension hold. extension may be empty. A new set needs Initialize.
+func NewOverwrittenSet(memory, extension []byte) *OverwrittenSet {
+	s := &OverwrittenSet{header: &mapped.Cut[overwrittenHeader](&memory, 1)[0]}
+	s.extensionRows = viewRows(extension)
+	bucketCount := min(len(memory)/bucketBytes, (len(memory)+len(s.extensionRows)*rowBytes)/(bucketBytes+rowBytes))
+	s.buckets = mapped.Cut[bucket](&memory, bucketCount)
+	s.rows = viewRows(memory)
+	return s
+}
+
+func viewRows(memory []byte) []remainderRow {
+	if len(memory) < rowBytes {
+		return nil
+	}
+	return unsafe.Slice(mapped.View[remainderRow](memory), len(memory)/rowBytes)
+}
+
+// Initialize makes the set empty. forgottenAt is the arrival time of the newest record that was
 // overwritten before the set existed, or zero.
 func (s *OverwrittenSet) Initialize(forgottenAt summary.Time) {
+	clear(s.buckets)
+	s.header.insertionCount = 0
 	for index := range s.header.arrivalBounds {
 		s.header.arrivalBounds[index] = uint64(forgottenAt)
 	}
@@ -118,42 +156,89 @@ func (s *OverwrittenSet) FilterKeys(keys []model.FeedKey) (candidates uint64) {
 	return candidates
 }
 
-// Find returns the state of a trace, and an upper bound of the arrival time of its newest overwritten record.
-func (s *OverwrittenSet) Find(key model.FeedKey) (state State, arrivedBy summary.Time) {
-	entry, _ := s.findEntry(key)
+// Match is an entry of the set.
+type Match struct {
+	Hash  uint64
+	State State
+	// ArrivedBy is an upper bound of the arrival time of the trace's newest overwritten record.
+	ArrivedBy summary.Time
+}
+
+// Find returns Match.State and Match.ArrivedBy of the trace with this hash.
+func (s *OverwrittenSet) Find(hash uint64) (state State, arrivedBy summary.Time) {
+	entry, _ := s.findEntry(hash)
 	if entry == nil {
 		return StateAbsent, 0
 	}
-	if state = StateLost; *entry&entryHasEarlierSummary != 0 {
-		state = StateLostEarlier
-	}
-	return state, summary.Time(s.header.arrivalBounds[uint8(*entry)])
+	match := s.describeEntry(hash, *entry)
+	return match.State, match.ArrivedBy
 }
 
-func (s *OverwrittenSet) getBucket(key model.FeedKey, distance int) *bucket {
+// AppendMatches appends the traces that have key.
+func (s *OverwrittenSet) AppendMatches(dst []Match, key model.FeedKey) []Match {
+	s.visitEntries(key, func(entry *uint16, stored remainder, _ int) bool {
+		dst = append(dst, s.describeEntry(stored.completeHash(key), *entry))
+		return true
+	})
+	return dst
+}
+
+func (s *OverwrittenSet) describeEntry(hash uint64, entry uint16) Match {
+	match := Match{Hash: hash, State: StateLost, ArrivedBy: summary.Time(s.header.arrivalBounds[uint8(entry)])}
+	if entry&entryHasEarlierSummary != 0 {
+		match.State = StateLostEarlier
+	}
+	return match
+}
+
+func (s *OverwrittenSet) getBucketIndex(key model.FeedKey, distance int) int {
 	index := getIndex(key.Fingerprint(), len(s.buckets)) + distance
 	if index >= len(s.buckets) {
 		index -= len(s.buckets)
 	}
-	return &s.buckets[index]
+	return index
 }
 
-// findEntry returns the live entry of key and its distance from the home bucket, or nil.
-func (s *OverwrittenSet) findEntry(key model.FeedKey) (entry *uint16, distance int) {
-	for distance = range maxProbeCount {
+func (s *OverwrittenSet) getBucket(key model.FeedKey, distance int) *bucket {
+	return &s.buckets[s.getBucketIndex(key, distance)]
+}
+
+func (s *OverwrittenSet) getRow(key model.FeedKey, distance int) *remainderRow {
+	index := s.getBucketIndex(key, distance)
+	if index < len(s.rows) {
+		return &s.rows[index]
+	}
+	return &s.extensionRows[index-len(s.rows)]
+}
+
+// visitEntries passes each live entry of key and its distance from the home bucket to visit, until that returns false.
+func (s *OverwrittenSet) visitEntries(key model.FeedKey, visit func(entry *uint16, stored remainder, distance int) bool) {
+	for distance := range maxProbeCount {
 		probed := s.getBucket(key, distance)
 		for matches := probed.matchTags(uint16(key)); matches != 0; matches &= matches - 1 {
 			bit := bits.TrailingZeros64(matches)
-			entry = &probed.entries[bit/16+bit%16*4]
-			if (*entry^encodeKey(key))>>entryKeyShift == 0 && s.isLive(uint8(*entry)) {
-				return entry, distance
+			slot := bit/16 + bit%16*4
+			entry := &probed.entries[slot]
+			hasKey := (*entry^encodeKey(key))>>entryKeyShift == 0 && s.isLive(uint8(*entry))
+			if hasKey && !visit(entry, s.getRow(key, distance)[slot], distance) {
+				return
 			}
 		}
 		if !s.isLive(probed.overflowEpochs[key%4]) {
-			break
+			return
 		}
 	}
-	return nil, 0
+}
+
+// findEntry returns the live entry of hash and its distance from the home bucket, or nil.
+func (s *OverwrittenSet) findEntry(hash uint64) (found *uint16, foundDistance int) {
+	s.visitEntries(getKey(hash), func(entry *uint16, stored remainder, distance int) bool {
+		if stored == getRemainder(hash) {
+			found, foundDistance = entry, distance
+		}
+		return found == nil
+	})
+	return found, foundDistance
 }
 
 func encodeKey(key model.FeedKey) uint16 { return uint16(key>>16) << entryKeyShift }
@@ -178,14 +263,15 @@ type Fragment struct {
 	IsStored      bool // A final release covered it and the earlier fragments of its summary.
 }
 
-// Add records a fragment. Fragments of one trace must be added in order. A stored summary leaves no entry for key.
-func (s *OverwrittenSet) Add(key model.FeedKey, fragment Fragment) {
+// Add records a fragment. Fragments of one trace must be added in order. A stored summary leaves no entry for hash.
+func (s *OverwrittenSet) Add(hash uint64, fragment Fragment) {
+	key := getKey(hash)
 	if s.header.insertionCount >= uint64(len(s.buckets)*slotsPerBucket*loadPercent/100/liveEpochCount) {
 		s.advanceEpoch()
 	}
 	epoch := uint8(s.header.epoch)
 	value := encodeKey(key) | uint16(epoch)
-	entry, distance := s.findEntry(key)
+	entry, distance := s.findEntry(hash)
 	switch {
 	case entry != nil && (fragment.IsFirst || *entry&entryHasEarlierSummary != 0):
 		value |= entryHasEarlierSummary
@@ -193,7 +279,7 @@ func (s *OverwrittenSet) Add(key model.FeedKey, fragment Fragment) {
 		s.expireEntry(entry)
 		return
 	case entry == nil:
-		entry, distance = s.allocateEntry(key)
+		entry, distance = s.allocateEntry(hash)
 	}
 	for passed := range distance {
 		s.getBucket(key, passed).overflowEpochs[key%4] = epoch
@@ -205,8 +291,8 @@ func (s *OverwrittenSet) Add(key model.FeedKey, fragment Fragment) {
 	*entry = value
 }
 
-// storedKeyMask turns a key into that of the entry for its stored summaries, so that Find does not take them for a loss.
-const storedKeyMask = 0xff
+// storedHashMask turns a hash into that of the entry for its stored summaries, so that Find does not take them for a loss.
+const storedHashMask = 0xff << remainderBits
 
 // Stored summaries fill at most storedEpochCount epochs in neededHistory, which is the late window before and after a trigger.
 const (
@@ -216,21 +302,21 @@ const (
 
 // AddStored records that the ring is about to evict a summary that a final release has covered. It does nothing while the set
 // fills so fast that the entry would shorten the history of watched traces.
-func (s *OverwrittenSet) AddStored(key model.FeedKey, lastArrivedAt summary.Time) {
+func (s *OverwrittenSet) AddStored(hash uint64, lastArrivedAt summary.Time) {
 	if summary.Time(s.header.arrivalBounds[uint8(s.header.epoch-storedEpochCount)]).GetAge(lastArrivedAt) >= neededHistory {
-		s.Add(key^storedKeyMask, Fragment{LastArrivedAt: lastArrivedAt})
+		s.Add(hash^storedHashMask, Fragment{LastArrivedAt: lastArrivedAt})
 	}
 }
 
-// ContainsStored reports whether AddStored has recorded key since GetForgottenTime.
-func (s *OverwrittenSet) ContainsStored(key model.FeedKey) bool {
-	entry, _ := s.findEntry(key ^ storedKeyMask)
+// ContainsStored reports whether AddStored has recorded hash since GetForgottenTime.
+func (s *OverwrittenSet) ContainsStored(hash uint64) bool {
+	entry, _ := s.findEntry(hash ^ storedHashMask)
 	return entry != nil
 }
 
 // Remove says that a final release covered all overwritten records of a trace.
-func (s *OverwrittenSet) Remove(key model.FeedKey) {
-	entry, _ := s.findEntry(key)
+func (s *OverwrittenSet) Remove(hash uint64) {
+	entry, _ := s.findEntry(hash)
 	s.expireEntry(entry)
 }
 
@@ -240,14 +326,16 @@ func (s *OverwrittenSet) expireEntry(entry *uint16) {
 	}
 }
 
-// allocateEntry gives key's tag to an expired entry. If the probe sequence has none, it expires epochs early.
-func (s *OverwrittenSet) allocateEntry(key model.FeedKey) (entry *uint16, distance int) {
+// allocateEntry gives the tag and the remainder of hash to an expired entry. If the probe sequence has none, it expires epochs early.
+func (s *OverwrittenSet) allocateEntry(hash uint64) (entry *uint16, distance int) {
+	key := getKey(hash)
 	for ; ; s.advanceEpoch() {
 		for distance = range maxProbeCount {
 			probed := s.getBucket(key, distance)
 			for slot := range probed.entries {
 				if entry = &probed.entries[slot]; !s.isLive(uint8(*entry)) {
 					binary.LittleEndian.PutUint16(probed.tags[2*slot:], uint16(key))
+					s.getRow(key, distance)[slot] = getRemainder(hash)
 					return entry, distance
 				}
 			}

@@ -122,7 +122,7 @@ func (t *Table) Release(release *model.Release) {
 		if x.version <= release.Version && !t.getSlot(index).hasAny(slotStale) {
 			t.Ring.MarkStored(t.Clock.Now, x.traceID) // Before the deletion, so that a crash cannot lose the watch.
 			if x.summaryID <= t.Ring.GetEvictionTime() && x.flags&model.ReportOverwritten == 0 {
-				t.Ring.GetOverwrittenSet().Remove(x.traceID.FeedKey())
+				t.Ring.GetOverwrittenSet().Remove(x.traceID.Hash())
 			}
 			t.retainOrDeletePin(index)
 			return

@@ -173,7 +173,7 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 		report.Flags |= model.ReportEvictedMayRepeat
 	}
 	report.WasStored = x.flags&model.ReportPreviouslyStored != 0 &&
-		(t.Ring.GetWatch(x.traceID) != ring.WatchNone || t.Ring.GetOverwrittenSet().ContainsStored(x.traceID.FeedKey()))
+		(t.Ring.GetWatch(x.traceID) != ring.WatchNone || t.Ring.GetOverwrittenSet().ContainsStored(x.traceID.Hash()))
 	if x.flags&model.ReportOverwritten != 0 {
 		report.OverwrittenAge = x.overwrittenAt.GetAge(t.Clock.Now)
 	}

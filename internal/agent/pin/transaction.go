@@ -139,12 +139,12 @@ func (x *transaction) releaseBlocks(offset uint64) {
 // readRing adds the records that arrived after the cursor, up to about maxBytes, and reports whether more remain.
 func (x *transaction) readRing(source *ring.Ring, maxBytes int, mayMissSummary bool) (isPartial bool) {
 	result := source.ReadTrace(x.traceID, x.cursor, maxBytes, x)
-	if result.Watch != ring.WatchNone || mayMissSummary && source.GetOverwrittenSet().ContainsStored(x.traceID.FeedKey()) {
+	if result.Watch != ring.WatchNone || mayMissSummary && source.GetOverwrittenSet().ContainsStored(x.traceID.Hash()) {
 		x.flags |= model.ReportPreviouslyStored
 	}
 	if mayMissSummary && x.flags&model.ReportOverwritten == 0 {
 		// With a truncated summary, StateLost refers to that summary, whose counts describe the loss.
-		state, arrivedBy := source.GetOverwrittenSet().Find(x.traceID.FeedKey())
+		state, arrivedBy := source.GetOverwrittenSet().Find(x.traceID.Hash())
 		if state == fingerprint.StateLostEarlier || state == fingerprint.StateLost && !result.Truncated && x.flags&model.ReportSummaryTruncated == 0 {
 			x.flags, x.overwrittenAt, x.modified = x.flags|model.ReportOverwritten, arrivedBy, true
 			x.version++

@@ -82,11 +82,11 @@ func (r *Ring) evictSummaryFrame() {
 		oldest := r.readFragment(r.summaries.tail)
 		mapped.Commit(&r.header.evictedAt, max(r.header.evictedAt, uint64(oldest.lastArrivedAt)))
 		if r.overwritten != nil && oldest.summary.ID != 0 {
-			r.overwritten.Add(oldest.traceID.FeedKey(), fingerprint.Fragment{
+			r.overwritten.Add(oldest.traceID.Hash(), fingerprint.Fragment{
 				LastArrivedAt: oldest.lastArrivedAt, IsFirst: oldest.recordCount == oldest.summary.RecordCount, IsStored: oldest.watch == WatchStored,
 			})
 			if oldest.watch == WatchStored {
-				r.overwritten.AddStored(oldest.traceID.FeedKey(), oldest.lastArrivedAt)
+				r.overwritten.AddStored(oldest.traceID.Hash(), oldest.lastArrivedAt)
 			}
 			r.prefetchNextEvictions()
 		}

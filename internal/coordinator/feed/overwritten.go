@@ -12,7 +12,7 @@ const OverwriteRetention = time.Minute
 
 // overwrittenSet holds two generations of overwrites.
 type overwrittenSet struct {
-	current, previous map[model.FeedKey][]*Host
+	current, previous map[uint64][]*Host
 	rotatedAt         time.Duration
 }
 
@@ -22,14 +22,14 @@ func (s *overwrittenSet) discardExpired(now time.Duration) {
 	}
 }
 
-// RecordOverwritten says that host has discarded unstored records of the trace with this key.
-func (t *Tracker) RecordOverwritten(key model.FeedKey, host *Host) {
+// RecordOverwritten says that host has discarded unstored records of the trace with this model.TraceID.Hash.
+func (t *Tracker) RecordOverwritten(hash uint64, host *Host) {
 	s := &t.overwritten
 	if s.current == nil {
-		s.current = map[model.FeedKey][]*Host{}
+		s.current = map[uint64][]*Host{}
 	}
-	if !slices.Contains(s.current[key], host) {
-		s.current[key] = append(s.current[key], host)
+	if !slices.Contains(s.current[hash], host) {
+		s.current[hash] = append(s.current[hash], host)
 	}
 }
 
@@ -39,5 +39,5 @@ func (t *Tracker) ListOverwrites(id model.TraceID) []*Host {
 	if len(s.current)+len(s.previous) == 0 {
 		return nil
 	}
-	return slices.Concat(s.current[id.FeedKey()], s.previous[id.FeedKey()])
+	return slices.Concat(s.current[id.Hash()], s.previous[id.Hash()])
 }

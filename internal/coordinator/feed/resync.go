@@ -35,7 +35,7 @@ func (t *Tracker) MayHaveMissed(host *Host, overwritten model.OverwrittenTrace) 
 	if recent, isRecent := t.getRecentSilence(host); isRecent {
 		maxAge += t.summary.refreshedAt - max(recent.from, t.summary.refreshedAt-model.LateWindow)
 	}
-	_, isRenewed := t.renewal.keys[overwritten.Key]
+	_, isRenewed := t.renewal.keys[overwritten.FeedKey()]
 	return isRenewed && overwritten.Age <= maxAge
 }
 

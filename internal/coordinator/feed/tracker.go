@@ -207,7 +207,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 		return
 	}
 	for _, overwritten := range ack.Overwritten {
-		t.RecordOverwritten(overwritten.Key, host)
+		t.RecordOverwritten(overwritten.Hash, host)
 	}
 	if ack.IsReplay && !host.hasMinBufferStart {
 		host.hasMinBufferStart, host.minBufferStart = true, t.boundBufferStart(ack.Position != 0)

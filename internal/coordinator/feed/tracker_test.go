@@ -277,8 +277,8 @@ func TestSharedAddressResolvesToNoHost(t *testing.T) {
 func TestOverwriteIsKeptForItsRetention(t *testing.T) {
 	f := newTrackerFixture()
 	id := f.commitTrigger()
-	f.RecordOverwritten(id.FeedKey(), f.GetHost("a"))
-	f.RecordOverwritten(id.FeedKey(), f.GetHost("a"))
+	f.RecordOverwritten(id.Hash(), f.GetHost("a"))
+	f.RecordOverwritten(id.Hash(), f.GetHost("a"))
 	f.runFor(OverwriteRetention)
 	require.Len(t, f.ListOverwrites(id), 1)
 	f.runFor(OverwriteRetention)

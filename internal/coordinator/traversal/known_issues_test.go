@@ -12,9 +12,7 @@ import (
 
 func TestOverwriteOfATraceWithTheSameKeyIsNotListed(t *testing.T) {
 	cluster := newSimulatedCluster(1)
-	if !testutil.StartKnownIssue(t) {
-		cluster.traceIDs = []model.TraceID{{0, 0x0f, 0x28, 0xfc}, {0, 0x06, 0x67, 0x07, 15: 1}}
-	}
+	cluster.traceIDs = []model.TraceID{{0, 0x0f, 0x28, 0xfc}, {0, 0x06, 0x67, 0x07, 15: 1}}
 	a, b := cluster.addHost("a", "front", model.InputLibrary), cluster.addHost("b", "back", model.InputLibrary)
 	cluster.addRequest().addVisit(b, nil, requestStart, requestEnd)
 	request := cluster.addRequest()
@@ -24,7 +22,7 @@ func TestOverwriteOfATraceWithTheSameKeyIsNotListed(t *testing.T) {
 	b.evictSummaries()
 	request.trigger("a")
 	cluster.runFor(15 * time.Second)
-	require.Equal(t, "complete with 1 spans", request.String(), testutil.KnownIssue)
+	require.Equal(t, "complete with 1 spans", request.String())
 }
 
 func TestTraceWithNoRootListsALossOfAnyAge(t *testing.T) {

@@ -33,8 +33,8 @@ func (e *Engine) recordReplayedOverwrites(host *feed.Host, ack *model.FeedAck) {
 		e.replayedOverwrites = Overwrites{}
 	}
 	for _, overwritten := range overwrittenTraces {
-		if names := e.replayedOverwrites[overwritten.Key]; !slices.Contains(names, host.Name) {
-			e.replayedOverwrites[overwritten.Key] = append(names, host.Name)
+		if names := e.replayedOverwrites[overwritten.FeedKey()]; !slices.Contains(names, host.Name) {
+			e.replayedOverwrites[overwritten.FeedKey()] = append(names, host.Name)
 		}
 	}
 	e.outdatedCount++

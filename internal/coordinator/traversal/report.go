@@ -27,7 +27,7 @@ func (f *finder) applyReport(t *trace, received receipt, report *model.Report) (
 		m = &t.members[index] // The list may have grown.
 	}
 	if report.Flags&model.ReportOverwritten != 0 {
-		f.tracker.RecordOverwritten(t.id.FeedKey(), m.peer.host)
+		f.tracker.RecordOverwritten(t.id.Hash(), m.peer.host)
 		t.evidence.AddFlags(index, manifest.HostHistoryExpired)
 	}
 	if report.WasStored && t.revision == 0 { // If the load finds a revision, that replaces these records.

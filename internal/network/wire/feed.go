@@ -134,7 +134,7 @@ func AppendFeedAck(dst []byte, ack *model.FeedAck) []byte {
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(ack.Overwritten)))
 	for _, overwritten := range ack.Overwritten {
-		dst = appendAge(binary.AppendUvarint(dst, uint64(overwritten.Key)), overwritten.Age)
+		dst = appendAge(binary.LittleEndian.AppendUint64(dst, overwritten.Hash), overwritten.Age)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(ack.Refusals)))
 	for _, refusal := range ack.Refusals {
@@ -167,7 +167,7 @@ func DecodeFeedAck(body []byte, ack *model.FeedAck) error {
 		ack.Matches = append(ack.Matches, reader.ReadTraceID())
 	}
 	for range reader.ReadCount(2) {
-		ack.Overwritten = append(ack.Overwritten, model.OverwrittenTrace{Key: model.FeedKey(reader.ReadUvarint()), Age: readAge(&reader)})
+		ack.Overwritten = append(ack.Overwritten, model.OverwrittenTrace{Hash: reader.ReadFixed64(), Age: readAge(&reader)})
 	}
 	for range reader.ReadCount(2) {
 		ack.Refusals = append(ack.Refusals, model.RefusalCount{Name: reader.ReadString(), Count: reader.ReadUvarint32()})

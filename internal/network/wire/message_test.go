@@ -66,7 +66,7 @@ func newSamples() map[Type]sample {
 		}, AppendGatewayAck, DecodeGatewayAck),
 		TypeFeedAck: newSample(model.FeedAck{
 			FeedHeader: header, Watermark: watermark, Position: 5, ShardTime: 2 * time.Hour,
-			Matches: []model.TraceID{id}, Overwritten: []model.OverwrittenTrace{{Key: id.FeedKey(), Age: time.Minute}},
+			Matches: []model.TraceID{id}, Overwritten: []model.OverwrittenTrace{{Hash: id.Hash(), Age: time.Minute}},
 			Refusals: []model.RefusalCount{{Name: "slow", Count: 8}}, HasCoverage: true, ExportWait: time.Second,
 			Coverage: model.Coverage{HistoryAge: time.Hour, Losses: []model.LossInterval{
 				{StartAge: model.UnlimitedAge, EndAge: time.Second, Reason: model.ReasonBufferLost},
