@@ -35,13 +35,13 @@ A guess was that `test/plugins`, which runs beside them, starves them. On 2 core
 | `TestInterruptedRestoreIsIncompleteUntilItIsRepeated` | [A restore that took over a minute repeated its export](bug-delayed-restore-repeats-export.md) | In the product |
 | `TestPurgeKeepsTheParityOfStoredTraces` | `waitForConnections` could count a restarted node under its previous address, and the next poll made it unwritable. | It updates the members first. The test requires the exact count of fragments again. |
 | `testRepeatedTrigger`, `TestNothingVanishesPastACap` | A read at 40 s reports a later trigger that is still in its export wait (H12). | They skip a read only from 39.5 s on, and only if that is its one entry. |
+| `TestAddRemoveAndReplaceNodes`, at a load average above 200 | A node whose mean log write takes 100 ms yields to a faster one, and an idle group never updated that mean, so the preferred node never led again. | In the product: the mean expires after 10 s without a write. |
 | `testLaggingPlugin` | The mock plug-in sent one watermark, so it counted as killed if the trigger took 4 s. | It repeats the watermark, as a running plug-in does. |
 
 These failed only with a load average above 200 on 32 cores, and are unchanged:
 
 | Test | Cause |
 |---|---|
-| `TestAddRemoveAndReplaceNodes` | It expects the preferred leader. A node whose mean log write takes 100 ms yields to a faster one, and an idle group never updates that mean. |
 | `TestSimulatorCompletesSmoke`, `TestCertificatesRotateUnderLoad` | The cluster refused triggers or answered 503. |
 
 The S3 test server names its sockets in `/tmp` by port, so runs in different network namespaces of one machine can remove each other's sockets.

@@ -20,6 +20,9 @@ const (
 	diskStuckTicks = uint64(3 * time.Second / tickInterval)
 	// diskRecoveryTicks is how long a replica avoids leadership after its disk stalled or failed.
 	diskRecoveryTicks = uint64(5 * time.Second / tickInterval)
+	// After latencyExpiryTicks without a write, the mean latency is forgotten. An idle group would otherwise avoid a node for
+	// ever after one slow period.
+	latencyExpiryTicks = uint64(10 * time.Second / tickInterval)
 )
 
 // diskHealth is the writer's progress as the rest of the replica sees it.
@@ -29,11 +32,15 @@ type diskHealth struct {
 	err               error  // The failure that is being retried.
 	degradedUntilTick uint64
 	writeLatency      time.Duration // Moving average.
+	writeTick         uint64        // When writeLatency last got a sample.
 }
 
 func (d *diskHealth) update(tick uint64) {
 	if d.pendingCount == 0 {
 		d.progressTick = tick
+		if tick > d.writeTick+latencyExpiryTicks {
+			d.writeLatency = 0
+		}
 	} else if d.err != nil || tick > d.progressTick+diskStallTicks {
 		d.degradedUntilTick = tick + diskRecoveryTicks
 	}
@@ -147,6 +154,7 @@ func (w *logWriter) flush() bool {
 	defer r.mutex.Unlock()
 	if latency > 0 {
 		r.disk.writeLatency += (min(latency, time.Second) - r.disk.writeLatency) / 16 // One outlier stays below slowWriteLatency.
+		r.disk.writeTick = r.tickCount
 	}
 	r.disk.pendingCount -= w.taskCount
 	r.disk.progressTick = r.tickCount
