@@ -193,9 +193,9 @@ func TestTrigger(t *testing.T) {
 	}
 	ctx, span := provider.Tracer("test").Start(t.Context(), "span")
 	require.NoError(t, provider.Trigger(ctx, "slow"))
-	if expected, actual := (model.TriggerRequest{TraceID: sdk.TraceID(span.SpanContext().TraceID()), Name: "slow", Service: "checkout"}), <-received; expected != actual {
-		t.Fatalf("expected %+v, actual %+v", expected, actual)
-	}
+	actual := <-received
+	require.NotZero(t, actual.ID)
+	require.Equal(t, model.TriggerRequest{ID: actual.ID, TraceID: sdk.TraceID(span.SpanContext().TraceID()), Name: "slow", Service: "checkout"}, actual)
 	ctx, cancel := context.WithCancel(ctx)
 	cancel()
 	if err := provider.Trigger(ctx, "unanswered"); !errors.Is(err, sdk.ErrUnavailable) || !errors.Is(err, context.Canceled) {

@@ -33,17 +33,35 @@ var (
 // TriggerCallback receives the trace ID and the token of SubmitTrigger, and nil if the trigger was accepted.
 type TriggerCallback = shmqueue.TriggerCallback
 
+// TriggerResult describes a trigger that was accepted. Its field Stored says that the spans which the agents held are durable
+// too. Otherwise they are pinned on their hosts, and are stored later.
+type TriggerResult = shmqueue.TriggerResult
+
+// TriggerResultCallback is a TriggerCallback that also receives the TriggerResult, which is zero with an error.
+type TriggerResultCallback = shmqueue.TriggerResultCallback
+
 // Trigger asks Retrace to store the trace of the span in ctx, and waits for the answer, at most 10 s. A nil error
 // means that the trigger is durable. If ctx ends first, the trigger is still submitted, and the error wraps both
 // ErrUnavailable and the context's error.
 func (p *Provider) Trigger(ctx context.Context, name string) error {
-	result := make(chan error, 1)
-	p.TriggerAsync(ctx, name, func(err error) { result <- err })
+	_, err := p.TriggerWithResult(ctx, name)
+	return err
+}
+
+// TriggerWithResult is Trigger, and also returns whether the spans are stored already.
+func (p *Provider) TriggerWithResult(ctx context.Context, name string) (TriggerResult, error) {
+	var result TriggerResult
+	done := make(chan error, 1)
+	id := TraceID(trace.SpanContextFromContext(ctx).TraceID())
+	p.SubmitTriggerWithResult(id, name, 0, func(_ TraceID, _ uint64, received TriggerResult, err error) {
+		result = received
+		done <- err
+	})
 	select {
-	case err := <-result:
-		return err
+	case err := <-done:
+		return result, err
 	case <-ctx.Done():
-		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		return TriggerResult{}, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 	}
 }
 
@@ -62,18 +80,29 @@ func (p *Provider) TriggerAsync(ctx context.Context, name string, onResult func(
 // passed through, so that one callback can serve all triggers. If callback is nil, an error other than ErrDisabled
 // goes to the provider's error handler.
 func (p *Provider) SubmitTrigger(id TraceID, name string, token uint64, callback TriggerCallback) {
-	if p.config.isDisabled {
-		if callback != nil {
-			callback(id, token, ErrDisabled)
-		}
-		return
-	}
 	if callback == nil {
 		callback = func(id TraceID, _ uint64, err error) {
-			if err != nil {
+			if err != nil && !p.config.isDisabled {
 				p.config.onError(fmt.Errorf("trigger %q for trace %s: %w", name, id, err))
 			}
 		}
 	}
-	p.client.SubmitTrigger(id, name, token, callback)
+	p.submitTrigger(id, name, token, callback)
+}
+
+// SubmitTriggerWithResult is SubmitTrigger with a callback that also receives the TriggerResult.
+func (p *Provider) SubmitTriggerWithResult(id TraceID, name string, token uint64, callback TriggerResultCallback) {
+	if callback == nil {
+		p.SubmitTrigger(id, name, token, nil)
+		return
+	}
+	p.submitTrigger(id, name, token, callback)
+}
+
+func (p *Provider) submitTrigger(id TraceID, name string, token uint64, handler shmqueue.TriggerHandler) {
+	if p.config.isDisabled {
+		handler.HandleResult(id, token, TriggerResult{}, ErrDisabled)
+		return
+	}
+	p.client.SubmitTriggerTo(id, name, token, handler)
 }

@@ -100,8 +100,7 @@ func (p *propagationPublisher) ServeHTTP(writer http.ResponseWriter, _ *http.Req
 	current := p.current
 	p.polledAt = time.Now()
 	p.mutex.Unlock()
-	response := map[string]string{"token": string(current.Key.AppendToken(nil, p.host)), "external_addresses": current.ExternalAddressText, "grpc_port": p.grpcPort}
-	body, _ := json.Marshal(response) // A map of strings always encodes.
+	body, _ := json.Marshal(current.DescribeForPlugin(p.host, p.grpcPort)) // A map of strings always encodes.
 	writer.Header().Del("Connection")
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))

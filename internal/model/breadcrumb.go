@@ -89,6 +89,8 @@ const (
 	EventCall
 	// EventVisitEnd sets VisitID, Visit, SpanCount and CallCount.
 	EventVisitEnd
+	// EventVisitAbort sets VisitID. It says that the visit's end will never arrive: its process is gone, or dropped the end.
+	EventVisitAbort
 )
 
 // Event is an exact breadcrumb record from the Go library or an SDK plug-in.

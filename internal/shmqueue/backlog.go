@@ -5,7 +5,8 @@ const backlogChunkBytes = 32 << 10
 // backlog is a first-in, first-out list of records in the heap. No record spans two chunks, and no chunk is empty.
 // Unlike one growing buffer, it never copies old records while a service waits for the subqueue.
 type backlog struct {
-	chunks []backlogChunk
+	chunks    []backlogChunk
+	byteCount int
 }
 
 type backlogChunk struct {
@@ -22,6 +23,7 @@ func (b *backlog) push(prefix, body []byte, sinceUnixNano int64) {
 		b.chunks = append(b.chunks, backlogChunk{make([]byte, 0, max(byteCount, backlogChunkBytes)), sinceUnixNano})
 		last++
 	}
+	b.byteCount += byteCount
 	b.chunks[last].records = append(append(b.chunks[last].records, prefix...), body...)
 }
 
@@ -31,6 +33,7 @@ func (b *backlog) peekRecord() []byte {
 }
 
 func (b *backlog) discard(recordBytes int) {
+	b.byteCount -= recordBytes
 	first := &b.chunks[0]
 	if first.records = first.records[recordBytes:]; len(first.records) == 0 {
 		first.records, b.chunks = nil, b.chunks[1:]

@@ -2,6 +2,7 @@ package shmqueue
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ type ClientOptions struct {
 	MaxBacklogBytes int64
 	// OnError, which is required, receives the first connection error of each outage.
 	OnError func(error)
+
+	socketVersion uint8 // Zero selects the latest.
 }
 
 // Client is a service's end of its queue. It connects and reconnects in the background. It is safe for concurrent use.
@@ -113,12 +116,17 @@ func (c *Client) WaitUntilConnected(ctx context.Context) error {
 // SubmitTrigger never blocks. It calls callback exactly once, within 10 s: on a goroutine of the client, or before it
 // returns if the trigger fails locally. A trigger that has no answer is sent again after a reconnection.
 func (c *Client) SubmitTrigger(id model.TraceID, name string, token uint64, callback TriggerCallback) {
+	c.SubmitTriggerTo(id, name, token, callback)
+}
+
+// SubmitTriggerTo is SubmitTrigger for either kind of callback.
+func (c *Client) SubmitTriggerTo(id model.TraceID, name string, token uint64, callback TriggerHandler) {
 	err := validateTrigger(id, name)
 	if err == nil {
-		err = c.triggers.add(pendingTrigger{traceID: id, name: name, token: token, callback: callback})
+		err = c.triggers.add(pendingTrigger{id: model.NewTriggerID(), traceID: id, name: name, token: token, callback: callback})
 	}
 	if err != nil {
-		callback(id, token, err)
+		callback.HandleResult(id, token, TriggerResult{}, err)
 		return
 	}
 	c.wake.Notify()
@@ -210,7 +218,7 @@ func (c *Client) runConnection(clientContext context.Context) error {
 
 func (c *Client) performHandshake(conn *net.UnixConn) error {
 	service := c.options.Service[:min(len(c.options.Service), maxServiceNameBytes)]
-	request := hello{version: socketVersion, queueID: c.queueID, subqueueCount: min(max(c.options.SubqueueCount, 1), maxSubqueueCount), service: service}
+	request := hello{version: cmp.Or(c.options.socketVersion, socketVersion), queueID: c.queueID, subqueueCount: min(max(c.options.SubqueueCount, 1), maxSubqueueCount), service: service}
 	if _, err := conn.Write(request.encode()); err != nil {
 		return err
 	}
@@ -254,7 +262,7 @@ func (c *Client) sendMessages(ctx context.Context, conn *net.UnixConn) error {
 			backlogSince = time.Now()
 		}
 		if backlogSince.IsZero() || time.Since(backlogSince) > maxTriggerDeferral {
-			if batch = c.triggers.appendUnsent(batch, c.agentVersion >= minAgeVersion); len(batch) > 0 {
+			if batch = c.triggers.appendUnsent(batch, c.agentVersion); len(batch) > 0 {
 				pacer.AddItems(1)
 				pause = pacer.GetDelay(time.Now())
 			}

@@ -23,7 +23,11 @@ func (s *Server) Drain(sink Sink) (backlogAge time.Duration) {
 }
 
 func (s *Server) startPass(now time.Time, sink Sink) {
-	if !s.HasUnattachedProducer() {
+	isWaiting, hasExited := s.waiting.poll()
+	if hasExited {
+		sink.RecordDrop(min(now.Sub(s.attachedAt), model.UnlimitedAge))
+	}
+	if !isWaiting && !s.HasUnattachedProducer() {
 		s.attachedAt = now
 	}
 	s.drainer.startedAt, s.drainer.backlogAge = now, min(now.Sub(s.attachedAt), model.UnlimitedAge)
@@ -45,7 +49,7 @@ func (s *Server) continuePass(sink Sink) bool {
 		if errors.Is(err, errSinkFull) {
 			return false
 		} else if err != nil {
-			s.options.Logger.Warn("discarding a corrupt producer queue", "path", s.directory.getPath(q.id), "error", err)
+			s.options.Logger.Warn("discarding a corrupt producer queue", "path", q.file.Name(), "error", err)
 			s.drainer.invalidRecordCount.Add(1)
 			sink.RecordDrop(q.getMaxUnreadAge())
 			sink.Flush() // A fault may have interrupted a chunk.

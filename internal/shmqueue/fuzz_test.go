@@ -44,16 +44,18 @@ func FuzzDrain(f *testing.F) {
 	var event [recordHeaderBytes + maxEventBytes]byte
 	putRecordHeader(event[:], recordEvent, maxEventBytes)
 	encodeEvent((*[maxEventBytes]byte)(event[recordHeaderBytes:]), &model.Event{TraceID: model.TraceID{1}, Kind: model.EventCall, Call: model.Call{ID: 1}})
-	f.Add(event[:], []byte{}, uint64(minSubqueueBytes-9))
+	f.Add(event[:], []byte{}, uint64(planGeometry(minQueueBytes, hello{version: socketVersion}).subqueueBytes-9))
 	f.Add(encodeFragments([]byte("0123456789abcdef\x02\x00span")), []byte("\x01r\x01s"), uint64(0))
 	f.Add(encodeFragments([]byte("0123456789abcdef\xff\xff\x01r\x01sspan")), []byte{}, uint64(0))
 	f.Add([]byte("\x10\x00\x00\x030123456789abcdef\x02\x00\x00\x05\x00\x00"), []byte{}, uint64(0))
+	f.Add([]byte("\x3c\x00\x00\x06S 0af7651916cd43dd8448eb211c80319c 00f067aa0ba902b7 root 2 x"), []byte{}, uint64(0))
+	f.Add([]byte("\x18\x00\x00\x090123456789abcdef01234567"), []byte{}, uint64(0))
 	f.Fuzz(func(t *testing.T, records, sourceTable []byte, tail uint64) {
 		data := make([]byte, minQueueBytes)
-		m := &mapping{geometry: planGeometry(minQueueBytes, 1), data: data, header: (*sharedHeader)(unsafe.Pointer(&data[0]))}
+		m := &mapping{geometry: planGeometry(minQueueBytes, hello{version: socketVersion}), data: data, header: (*sharedHeader)(unsafe.Pointer(&data[0]))}
 		copy(m.getSourceTable(), sourceTable)
 		subqueue := m.getRing(0)
-		subqueue.copyIn(int(tail%minSubqueueBytes), records)
+		subqueue.copyIn(int(tail%uint64(m.subqueueBytes)), records)
 		subqueue.tail.Store(tail)
 		subqueue.head.Store(tail + uint64(len(records)))
 		q, err := newQueueReader(1, m)
@@ -72,7 +74,7 @@ func FuzzDrain(f *testing.F) {
 }
 
 func FuzzSocketMessages(f *testing.F) {
-	f.Add(append(appendTrigger(hello{queueID: 1, subqueueCount: 2, service: "checkout"}.encode(), 7, model.TraceID{1}, "slow"), messageWakeup))
+	f.Add(append(appendTrigger(hello{queueID: 1, subqueueCount: 2, service: "checkout"}.encode(), socketVersion, &model.TriggerRequest{RequestID: 7, ID: 1, TraceID: model.TraceID{1}, Name: "slow"}), messageWakeup))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		reader := bufio.NewReader(bytes.NewReader(stream))
 		request, err := readHello(reader)

@@ -63,7 +63,7 @@ func openPresence(socketPath string) (file *os.File, wasMarked bool, err error) 
 	return file, info.Size() > 0, nil
 }
 
-// HasUnattachedProducer reports whether some process records spans without a queue. After a false result, a Drain
+// HasUnattachedProducer reports whether the Go library in some process records spans without a queue. After a false result, a Drain
 // delivers or reports as lost every record that was written before this call. It must not be called concurrently.
 func (s *Server) HasUnattachedProducer() bool {
 	descriptor := s.presence.Fd()

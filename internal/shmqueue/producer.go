@@ -3,12 +3,15 @@ package shmqueue
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/system/rawsocket"
@@ -26,6 +29,8 @@ type Producer struct {
 	conn    net.Conn
 	wake    wait.Signal
 	version uint8 // Of the socket protocol.
+	isNamed bool
+	queueID uint64
 
 	mutex  sync.Mutex
 	unsent []byte
@@ -36,14 +41,30 @@ func (p *Producer) SendResults(results []model.TriggerResult) {
 	p.mutex.Lock()
 	if len(p.unsent) < maxUnsentResultBytes {
 		for _, result := range results {
-			if p.version <= minServerVersion && (result.Outcome == model.OutcomeMuted || result.Outcome == model.OutcomeLimited) {
-				result.Outcome = model.OutcomeOverloaded
-			}
+			result.Outcome = p.translateOutcome(result.Outcome)
 			p.unsent = appendResult(p.unsent, result)
 		}
 	}
 	p.mutex.Unlock()
 	p.wake.Notify()
+}
+
+// translateOutcome returns the closest outcome that the client knows.
+func (p *Producer) translateOutcome(outcome model.Outcome) model.Outcome {
+	switch {
+	case p.version < minLaneVersion && outcome == model.OutcomeAcceptedUnstored:
+		return model.OutcomeAccepted
+	case p.version <= minServerVersion && (outcome == model.OutcomeMuted || outcome == model.OutcomeLimited):
+		return model.OutcomeOverloaded
+	default:
+		return outcome
+	}
+}
+
+// deriveTriggerID returns the ID of a trigger that has none. A client repeats the request ID when it resends a trigger.
+func (p *Producer) deriveTriggerID(requestID uint64) model.TriggerID {
+	input := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(make([]byte, 0, 16), p.queueID), requestID)
+	return model.TriggerID(max(xxhash.Sum64(input), 1))
 }
 
 func (p *Producer) writeResults(ctx context.Context) {
@@ -81,26 +102,28 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 		}
 		return
 	}
-	producer := &Producer{conn: stream, wake: wait.NewSignal(), version: request.version}
+	producer := &Producer{conn: stream, wake: wait.NewSignal(), version: request.version, isNamed: request.isNamed}
 	q, file, err := s.attachQueue(producer, request)
+	defer s.detachQueue(q, producer)
 	if err != nil {
 		s.options.OnLostProducer()
 		s.refusalLog.Do(func() { s.options.Logger.Warn("producer has no queue", "service", request.service, "error", err) })
 		return
 	}
-	err = helloReply{version: request.version, queueID: q.id, host: model.HashHostName(s.options.HostName), file: file}.send(conn)
-	_ = file.Close()
+	producer.queueID = q.id
+	reply := helloReply{version: request.version, queueID: q.id, host: model.HashHostName(s.options.HostName), file: file}
+	if q.isNamed {
+		reply.path = s.getClientPath(q)
+	}
+	err = reply.send(conn)
+	_ = file.Close() // A nil file returns an error.
 	if err == nil {
 		s.sendPropagation(producer)
 		s.group.Go(func() { producer.writeResults(ctx) })
 		s.options.OnWakeup()
 		s.readMessages(bufio.NewReaderSize(stream, socketBufferBytes), producer, strings.ToValidUTF8(request.service, ""))
-	} else if q.id != request.queueID && serverContext.Err() == nil {
+	} else if !q.isNamed && q.id != request.queueID && serverContext.Err() == nil {
 		s.options.OnLostProducer() // It has exited while it waited for the queue.
-	}
-	s.detachQueue(q, producer)
-	if serverContext.Err() == nil {
-		s.reapQueues()
 	}
 }
 
@@ -118,11 +141,16 @@ func (s *Server) readMessages(reader *bufio.Reader, producer *Producer, service 
 				return
 			}
 			continue
-		case err != nil || messageType != messageTrigger || readTrigger(reader, &request) != nil:
+		case err != nil || messageType != messageTrigger && messageType != messageTriggerWithoutID:
+			return
+		case readTrigger(reader, messageType == messageTrigger, &request) != nil:
 			return
 		case validateTrigger(request.TraceID, request.Name) != nil:
 			producer.SendResults([]model.TriggerResult{{RequestID: request.RequestID, Outcome: model.OutcomeInvalid}})
 		default:
+			if request.ID == 0 {
+				request.ID = producer.deriveTriggerID(request.RequestID)
+			}
 			batch = append(batch, request)
 		}
 		if request.Age = 0; len(batch) >= maxTriggerBatchSize || len(batch) > 0 && reader.Buffered() == 0 {

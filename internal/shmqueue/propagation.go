@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
 )
 
@@ -20,6 +21,7 @@ func (s *Server) SetPropagation(propagation breadcrumb.Propagation) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.propagation = propagation
+	s.drainer.key.Store(propagation.Key)
 	for _, q := range *s.queues.Load() {
 		if q.producer != nil {
 			s.sendPropagationLocked(q.producer)
@@ -37,7 +39,11 @@ func (s *Server) sendPropagationLocked(producer *Producer) {
 	if producer.version == 1 {
 		return
 	}
-	document, _ := json.Marshal(s.propagation) // Its fields marshal without error.
+	var content any = s.propagation
+	if producer.isNamed {
+		content = s.propagation.DescribeForPlugin(model.HashHostName(s.options.HostName), s.options.GRPCPort)
+	}
+	document, _ := json.Marshal(content) // Its fields marshal without error.
 	producer.mutex.Lock()
 	producer.unsent = append(binary.LittleEndian.AppendUint64(producer.unsent, uint64(len(document))), messagePropagation)
 	producer.unsent = append(producer.unsent, document...)

@@ -44,14 +44,26 @@ type producer struct {
 }
 
 func newProducer(socketPath string, backlogBytes int64) *producer {
-	client := shmqueue.NewClient(shmqueue.ClientOptions{
+	return newProducerOfVersion(0, socketPath, backlogBytes)
+}
+
+func newProducerOfVersion(socketVersion uint8, socketPath string, backlogBytes int64) *producer {
+	client := shmqueue.NewClient(shmqueue.WithSocketVersion(shmqueue.ClientOptions{
 		SocketPath: socketPath, Service: "checkout", Resource: []byte("resource"), SubqueueCount: 4, MaxBacklogBytes: backlogBytes, OnError: func(error) {},
-	})
+	}, socketVersion))
 	return &producer{Client: client, scope: client.RegisterScope([]byte("scope"))}
 }
 
 func startProducer(t testing.TB, agent *queuetest.Agent, backlogBytes int64) *producer {
-	p := newProducer(agent.Options.SocketPath, backlogBytes)
+	return connectProducer(t, agent, newProducer(agent.Options.SocketPath, backlogBytes))
+}
+
+// startProducerWithoutLane returns a producer of socket version 4, whose backlogs and drops concern all traces.
+func startProducerWithoutLane(t testing.TB, agent *queuetest.Agent, backlogBytes int64) *producer {
+	return connectProducer(t, agent, newProducerOfVersion(4, agent.Options.SocketPath, backlogBytes))
+}
+
+func connectProducer(t testing.TB, agent *queuetest.Agent, p *producer) *producer {
 	t.Cleanup(func() { _ = p.Close(t.Context()) })
 	if agent.Server != nil {
 		require.NoError(t, p.WaitUntilConnected(t.Context()))
@@ -216,7 +228,7 @@ func TestLargeSpansOfAllSubqueuesNeedMemoryForTwo(t *testing.T) {
 
 func TestFullQueueDropsCountsAndRecovers(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host").Start()
-	p := startProducer(t, agent, 0)
+	p := startProducerWithoutLane(t, agent, 0)
 	p.writeSpans(1, 1000, 1000)
 	droppedCount := int(p.GetDroppedCount())
 	checkSpans(t, agent.Drain(), 1000-droppedCount)
@@ -230,7 +242,7 @@ func TestFullQueueDropsCountsAndRecovers(t *testing.T) {
 
 func TestBacklogIsReportedUntilItEndsAndIsNoLoss(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host").Start()
-	p := startProducer(t, agent, 64<<20)
+	p := startProducerWithoutLane(t, agent, 64<<20)
 	p.writeSpans(1, 2000, 1000)
 	for records := agent.Drain(); len(records.Spans) < 2000; records = agent.Drain() {
 		require.Positive(t, records.BacklogAge, "a drain returned %d of 2000 written spans", len(records.Spans))
@@ -243,7 +255,7 @@ func TestBacklogIsReportedUntilItEndsAndIsNoLoss(t *testing.T) {
 func TestBacklogAgeIsThatOfItsOldestRecord(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host")
 	agent.Options.BudgetBytes = 64 << 10
-	p := startProducer(t, agent.Start(), 64<<20)
+	p := startProducerWithoutLane(t, agent.Start(), 64<<20)
 	p.writeSpans(1, 500, 1000)
 	firstWrittenAt := time.Now()
 	p.writeSpans(1, 500, 1000)
@@ -260,7 +272,7 @@ func TestBacklogAgeIsThatOfItsOldestRecord(t *testing.T) {
 
 func TestBacklogOfExitedProducerIsLoss(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host").Start()
-	p := startProducer(t, agent, 64<<20)
+	p := startProducerWithoutLane(t, agent, 64<<20)
 	p.writeSpans(1, 2000, 1000)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -12,7 +12,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
@@ -35,7 +37,7 @@ type Sink interface {
 	AddSpan(source *otlp.Source, id model.TraceID, span []byte)
 	// AddEvent receives a valid breadcrumb.
 	AddEvent(event *model.Event)
-	// MarkDropped says that a span of the trace exceeded the size limit or the free memory.
+	// MarkDropped says that a record of the trace was dropped, by the client or for its size or the lack of memory.
 	MarkDropped(id model.TraceID)
 	// RecordDrop says that records written between `since` ago and now may be missing.
 	RecordDrop(since time.Duration)
@@ -59,12 +61,14 @@ type SpanPlanner interface {
 // queueReader is the server's view of one queue. It trusts nothing in the mapping.
 type queueReader struct {
 	*mapping
-	id        uint64
-	subqueues []subqueueReader
+	id         uint64
+	subqueues  []subqueueReader // The lane comes last, if the file has one.
+	openVisits openVisitTable
 	// drainedAt is the start of the last pass that finished the queue. It is zero for a recovered queue until then.
-	drainedAt  time.Time
-	isInPass   bool // The current pass has set the passHead of each subqueue.
-	isLastPass bool // The queue was abandoned by then.
+	drainedAt   time.Time
+	wordsReadAt time.Time // When the words of a named queue were last valid.
+	isInPass    bool      // The current pass has set the passHead of each subqueue.
+	isLastPass  bool      // The queue was abandoned by then.
 
 	sources          map[uint16]*otlp.Source
 	sourceBytes      int // Size of the cached scopes.
@@ -84,11 +88,19 @@ type subqueueReader struct {
 }
 
 func newQueueReader(id uint64, m *mapping) (*queueReader, error) {
-	q := &queueReader{mapping: m, id: id, drainedAt: time.Now(), subqueues: make([]subqueueReader, m.subqueueCount), sources: map[uint16]*otlp.Source{}}
+	now := time.Now()
+	q := &queueReader{mapping: m, id: id, openVisits: m.getOpenVisits(), drainedAt: now, wordsReadAt: now, sources: map[uint16]*otlp.Source{}}
+	for index := range m.subqueueCount {
+		q.subqueues = append(q.subqueues, subqueueReader{ring: m.getRing(index)})
+	}
+	if m.laneBytes > 0 {
+		q.subqueues = append(q.subqueues, subqueueReader{ring: m.getLane()})
+	}
 	return q, q.guardAccess(func() {
 		for index := range q.subqueues {
-			r := m.getRing(index)
-			q.subqueues[index] = subqueueReader{ring: r, position: r.tail.Load()}
+			subqueue := &q.subqueues[index]
+			subqueue.position = subqueue.tail.Load()
+			subqueue.tailWord.store(uint32(subqueue.position))
 		}
 	})
 }
@@ -139,8 +151,9 @@ type drainer struct {
 	chunk              [chunkBytes]byte
 	event              model.Event
 	traceIDs           []model.TraceID
-	startedAt          time.Time     // Of the current pass.
-	backlogAge         time.Duration // Of the oldest backlog that the pass found.
+	startedAt          time.Time                      // Of the current pass.
+	backlogAge         time.Duration                  // Of the oldest backlog that the pass found.
+	key                atomic.Pointer[breadcrumb.Key] // It verifies the breadcrumbs in lines.
 	invalidRecordCount atomic.Uint64
 }
 
@@ -152,28 +165,75 @@ func (d *drainer) drainQueue(q *queueReader, sink Sink) error {
 			return err
 		}
 	}
-	for index := range q.subqueues {
-		for subqueue := &q.subqueues[index]; subqueue.position != subqueue.passHead; {
-			if subqueue.assembly.data != nil {
-				if planner, ok := sink.(SpanPlanner); ok {
-					planner.ExpectSpan(len(subqueue.assembly.data))
-				}
-			}
-			if sink.IsFull() {
-				return errSinkFull
-			}
-			if err := d.drainChunk(q, index, subqueue.passHead, sink); err != nil {
-				return fmt.Errorf("subqueue %d: %w", index, err)
-			}
+	if q.laneBytes > 0 {
+		if err := d.drainSubqueue(q, q.subqueueCount, sink); err != nil {
+			return err
+		}
+	}
+	for index := range q.subqueueCount {
+		if err := d.drainSubqueue(q, index, sink); err != nil {
+			return err
+		}
+	}
+	if q.isLastPass {
+		if err := q.openVisits.abortVisits(sink); err != nil {
+			return err
 		}
 	}
 	q.isInPass, q.drainedAt = false, d.startedAt
 	return nil
 }
 
+func (d *drainer) drainSubqueue(q *queueReader, index int, sink Sink) error {
+	for subqueue := &q.subqueues[index]; subqueue.position != subqueue.passHead; {
+		if subqueue.assembly.data != nil {
+			if planner, ok := sink.(SpanPlanner); ok {
+				planner.ExpectSpan(len(subqueue.assembly.data))
+			}
+		}
+		if sink.IsFull() {
+			return errSinkFull
+		}
+		if err := d.drainChunk(q, index, subqueue.passHead, sink); err != nil {
+			return fmt.Errorf("subqueue %d: %w", index, err)
+		}
+		if q.isNamed {
+			subqueue.tailWord.store(uint32(subqueue.position))
+		}
+	}
+	return nil
+}
+
 // enterQueue reports the queue's loss and backlog, and sets the extent of the pass.
-func (d *drainer) enterQueue(q *queueReader, sink Sink) error {
+func (d *drainer) enterQueue(q *queueReader, sink Sink) (err error) {
 	q.isInPass, q.isLastPass = true, q.abandoned.Load()
+	var backlogAge time.Duration
+	if !q.isNamed {
+		backlogAge = q.readDescriptorHeader(sink)
+	} else if backlogAge, err = q.readNamedHeader(sink); err != nil {
+		return err
+	}
+	if !q.isLastPass {
+		d.backlogAge = max(d.backlogAge, backlogAge)
+	} else if backlogAge > 0 {
+		sink.RecordDrop(backlogAge)
+	}
+	for index := range q.subqueues {
+		subqueue := &q.subqueues[index]
+		head := subqueue.head.Load()
+		if head-subqueue.position > uint64(len(subqueue.data)) {
+			return fmt.Errorf("subqueue %d has head=%d, tail=%d and capacity=%d", index, head, subqueue.position, len(subqueue.data))
+		}
+		if q.isNamed {
+			head = subqueue.publishFrames(q.id, head, subqueue.position)
+		}
+		subqueue.passHead = head
+	}
+	return nil
+}
+
+// readDescriptorHeader reports the loss that the client of a descriptor queue has marked, and returns the age of its backlog.
+func (q *queueReader) readDescriptorHeader(sink Sink) (backlogAge time.Duration) {
 	if q.header.wakeupArmed.Load() == 0 {
 		q.header.wakeupArmed.Store(1)
 	}
@@ -185,22 +245,13 @@ func (d *drainer) enterQueue(q *queueReader, sink Sink) error {
 		}
 		sink.RecordDrop(getAge(since))
 	}
-	if q.header.backlogSubqueueCount.Load() > 0 {
-		if since := q.header.backlogSinceUnixNano.Load(); since != 0 && q.isLastPass {
-			sink.RecordDrop(getAge(since))
-		} else if since != 0 {
-			d.backlogAge = max(d.backlogAge, getAge(since))
-		}
+	if q.header.backlogSubqueueCount.Load() == 0 {
+		return 0
 	}
-	for index := range q.subqueues {
-		subqueue := &q.subqueues[index]
-		head := subqueue.head.Load()
-		if head-subqueue.position > uint64(len(subqueue.data)) {
-			return fmt.Errorf("subqueue %d has head=%d, tail=%d and capacity=%d", index, head, subqueue.position, len(subqueue.data))
-		}
-		subqueue.passHead = head
+	if since := q.header.backlogSinceUnixNano.Load(); since != 0 {
+		return max(getAge(since), 1)
 	}
-	return nil
+	return 0
 }
 
 func getAge(unixNano int64) time.Duration {
@@ -261,7 +312,7 @@ func (subqueue *subqueueReader) storeTail() {
 // findPrefetchRange returns the start of the chunk after the one that ends at position. Those bytes are in the cache of
 // the producer's core, so they are prefetched while the current chunk is delivered.
 func (q *queueReader) findPrefetchRange(subqueueIndex int, position, head uint64) []byte {
-	if position == head && subqueueIndex+1 < len(q.subqueues) {
+	if position == head && subqueueIndex+1 < q.subqueueCount {
 		subqueueIndex++
 		position, head = q.subqueues[subqueueIndex].position, q.subqueues[subqueueIndex].passHead
 	}
@@ -289,7 +340,11 @@ func (d *drainer) scanChunk(chunk []byte, maxChangeCount int) []byte {
 		}
 		// A later fragment has no trace ID, so it costs one useless prefetch.
 		if recordBytes >= recordHeaderBytes+traceIDBytes {
-			if id := model.TraceID(chunk[offset+recordHeaderBytes:]); len(ids) == 0 || id != ids[len(ids)-1] {
+			id := model.TraceID(chunk[offset+recordHeaderBytes:])
+			if kind == recordLine {
+				id = counted.ParseTraceID(chunk[offset+recordHeaderBytes : offset+recordBytes])
+			}
+			if len(ids) == 0 || id != ids[len(ids)-1] {
 				ids = append(ids, id)
 			}
 		}
@@ -315,13 +370,54 @@ func (d *drainer) deliverRecord(q *queueReader, subqueue *subqueueReader, kind r
 		if !decodeEvent(payload, &d.event) {
 			return false
 		}
-		sink.AddEvent(&d.event)
+		q.deliverEvent(&d.event, sink)
 		return true
+	case recordLine:
+		return d.deliverLine(q, payload, sink)
+	case recordFrame:
+		return q.isNamed
+	case recordDropped:
+		return d.deliverDropped(q, payload, sink)
 	case recordFirstFragment, recordMiddleFragment, recordLastFragment:
 		return d.deliverFragment(q, &subqueue.assembly, kind, payload, sink)
 	default:
 		return false
 	}
+}
+
+func (q *queueReader) deliverEvent(event *model.Event, sink Sink) {
+	q.openVisits.applyEvent(event)
+	sink.AddEvent(event)
+}
+
+func (d *drainer) deliverLine(q *queueReader, line []byte, sink Sink) bool {
+	record := counted.ParseRecord(line, d.key.Load())
+	switch {
+	case record.Event.Kind != 0:
+		d.event = record.Event
+		q.deliverEvent(&d.event, sink)
+	case record.Event.TraceID != model.TraceID{}:
+		d.invalidRecordCount.Add(1)
+		sink.MarkDropped(record.Event.TraceID)
+	case record.LossAge > 0:
+		sink.RecordDrop(record.LossAge + q.getMaxUnreadAge())
+	default:
+		return false
+	}
+	return true
+}
+
+func (d *drainer) deliverDropped(q *queueReader, payload []byte, sink Sink) bool {
+	if len(payload) != traceIDBytes && len(payload) != maxDroppedBytes || model.TraceID(payload) == (model.TraceID{}) {
+		return false
+	}
+	if len(payload) == traceIDBytes {
+		sink.MarkDropped(model.TraceID(payload))
+		return true
+	}
+	d.event = model.Event{TraceID: model.TraceID(payload), Kind: model.EventVisitAbort, VisitID: binary.BigEndian.Uint64(payload[traceIDBytes:])}
+	q.deliverEvent(&d.event, sink)
+	return true
 }
 
 func deliverSpan(q *queueReader, payload []byte, sink Sink) bool {

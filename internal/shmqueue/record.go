@@ -21,6 +21,9 @@ const (
 	recordFirstFragment
 	recordMiddleFragment
 	recordLastFragment
+	recordLine
+	recordFrame              // The header of a frame, which publishFrames has verified.
+	recordDropped recordKind = 9
 )
 
 const (
@@ -29,7 +32,8 @@ const (
 	traceIDBytes      = len(model.TraceID{})
 	spanPrefixBytes   = traceIDBytes + 2
 	eventBytes        = traceIDBytes + 34
-	maxEventBytes     = eventBytes + 8 // With the parent span ID of an unlinked visit.
+	maxEventBytes     = eventBytes + 8   // With the parent span ID of an unlinked visit.
+	maxDroppedBytes   = traceIDBytes + 8 // With the visit ID of a dropped end.
 	maxAssembledBytes = spanPrefixBytes + 2*binary.MaxVarintLen32 + MaxSourceBytes + MaxSpanBytes
 
 	// inlineSourceOffset replaces an offset in the source table if the resource and scope precede the span.

@@ -31,3 +31,23 @@ func TestOnlyAResentTriggerHasAnAge(t *testing.T) {
 	submitTrigger(producer, "second")
 	require.Zero(t, (<-received).Age)
 }
+
+func TestResentTriggerKeepsItsID(t *testing.T) {
+	for _, start := range []func(testing.TB, *queuetest.Agent, int64) *producer{startProducer, startProducerWithoutLane} {
+		agent, ids := queuetest.NewAgent(t, "host"), make(chan model.TriggerID, 3)
+		agent.Options.OnTriggers = func(_ *shmqueue.Producer, requests []model.TriggerRequest) {
+			for _, request := range requests {
+				ids <- request.ID
+			}
+		}
+		producer := start(t, agent.Start(), 0)
+		submitTrigger(producer, "slow")
+		firstID := <-ids
+		require.NotZero(t, firstID)
+		agent.Stop()
+		agent.Start()
+		require.Equal(t, firstID, <-ids)
+		submitTrigger(producer, "slow")
+		require.NotEqual(t, firstID, <-ids)
+	}
+}

@@ -29,7 +29,6 @@ const (
 
 	// maxHandshakeCount limits the connections that have not sent their hello. Further ones wait in the kernel.
 	maxHandshakeCount  = 128
-	reapInterval       = 5 * time.Second
 	refusalLogInterval = 10 * time.Second
 	acceptRetryDelay   = 100 * time.Millisecond
 	// MaxUnreadAge bounds the age of an unread record, given that the agent drains at least this often.
@@ -44,14 +43,14 @@ type Memory interface {
 	AddMappedBytes(byteCount int)
 }
 
-// Options configures a Server. All fields except Listener, Handover and WrapConnection are required.
+// Options configures a Server. All fields except Listener, Handover, GRPCPort and WrapConnection are required.
 type Options struct {
 	SocketPath string
 	// Listener, if not nil, already listens on SocketPath. The Server closes it.
 	Listener *net.UnixListener
 	// Handover, if not nil, comes from a Server that accepted producers on the same socket until now.
 	Handover *Handover
-	// Directory holds the queue files. It should be on tmpfs and as durable as the agent's buffer.
+	// Directory holds the queue files, except named ones beside the socket. It should be on tmpfs and as durable as the agent's buffer.
 	Directory string
 	// BudgetBytes bounds all queues together. A producer that finds it exhausted waits, and counts as loss meanwhile.
 	BudgetBytes int64
@@ -59,6 +58,7 @@ type Options struct {
 	MaxSpanBytes int
 	Memory       Memory
 	HostName     string
+	GRPCPort     string // Of the agent, for the propagation message of plug-ins.
 	Logger       *slog.Logger
 	// WrapConnection, if not nil, returns the stream on which a producer's triggers are read.
 	WrapConnection func(net.Conn) net.Conn
@@ -82,14 +82,16 @@ type Stats struct {
 
 // Server is the agent's end of all producer queues. The callbacks may run before Listen returns.
 type Server struct {
-	options    Options
-	directory  directory
-	listener   *net.UnixListener
-	presence   *os.File
-	handshakes *semaphore.Weighted
-	refusalLog rate.Sometimes
-	cancel     context.CancelFunc
-	group      sync.WaitGroup
+	options                   Options
+	directory, namedDirectory directory
+	listener                  *net.UnixListener
+	presence                  *os.File
+	waiting                   *waitingFIFO
+	detached                  wait.Signal // A queue has lost its connection.
+	handshakes                *semaphore.Weighted
+	refusalLog                rate.Sometimes
+	cancel                    context.CancelFunc
+	group                     sync.WaitGroup
 
 	mutex       sync.Mutex                     // Serializes changes of queues. It is never held during a callback.
 	queues      atomic.Pointer[[]*queueReader] // The slice is immutable.
@@ -114,16 +116,19 @@ func Listen(options Options) (_ *Server, err error) {
 			return nil, err
 		}
 	}
-	s := &Server{options: options, directory: directory(options.Directory), listener: listener}
+	s := &Server{options: options, directory: directory(options.Directory), listener: listener, detached: wait.NewSignal()}
 	s.drainer.memory, s.drainer.maxAssembledBytes = options.Memory, min(spanPrefixBytes+options.MaxSpanBytes, maxAssembledBytes)
 	s.refusalLog.Interval, s.handshakes = refusalLogInterval, semaphore.NewWeighted(maxHandshakeCount)
 	var wasMarked bool
 	if s.presence, wasMarked, err = openPresence(options.SocketPath); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	queues, lost, err := s.directory.recoverQueues(options.Logger)
+	if s.waiting, err = openWaitingFIFO(options.SocketPath); err != nil {
+		return nil, errors.Join(err, listener.Close(), s.presence.Close())
+	}
+	queues, lost, err := s.recoverQueues()
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("recover producer queues: %w", err), listener.Close(), s.presence.Close())
+		return nil, errors.Join(fmt.Errorf("recover producer queues: %w", err), listener.Close(), s.presence.Close(), s.waiting.close())
 	}
 	s.queues.Store(new([]*queueReader))
 	s.replaceQueues(queues)
@@ -134,8 +139,22 @@ func Listen(options Options) (_ *Server, err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel = cancel
 	s.group.Go(func() { s.acceptProducers(ctx) })
-	s.group.Go(func() { s.reapPeriodically(ctx) })
+	s.group.Go(func() { s.runReaper(ctx) })
 	return s, nil
+}
+
+func (s *Server) recoverQueues() (queues []*queueReader, lost bool, err error) {
+	if s.namedDirectory, err = openNamedDirectory(&s.options); err != nil {
+		return nil, false, err
+	}
+	for _, d := range []directory{s.directory, directory(s.options.SocketPath + namedDirectorySuffix)} {
+		recovered, hasInvalid, err := d.recoverQueues(s.options.Logger)
+		if err != nil {
+			return nil, false, err
+		}
+		queues, lost = append(queues, recovered...), lost || hasInvalid
+	}
+	return queues, lost, nil
 }
 
 // ListenUnix replaces a stale socket. Any user who can enter the socket's directory may connect.
@@ -192,7 +211,7 @@ func (s *Server) Close() error {
 		s.handover.addAssemblies(q)
 		q.close()
 	}
-	return s.presence.Close()
+	return errors.Join(s.presence.Close(), s.waiting.close())
 }
 
 func (s *Server) acceptProducers(ctx context.Context) {
@@ -211,17 +230,18 @@ func (s *Server) acceptProducers(ctx context.Context) {
 	}
 }
 
-// attachQueue gives a producer the queue that it names, or else a new one, and returns the descriptor to send to it.
+// attachQueue gives a producer the queue that it names, or else a new one. It returns the descriptor to send to it, unless
+// the queue is named.
 func (s *Server) attachQueue(producer *Producer, request hello) (*queueReader, *os.File, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queues := *s.queues.Load()
 	for _, q := range queues {
-		if q.id != request.queueID {
+		// The FIFO of a restored copy of the directory has no holder.
+		if q.id != request.queueID || q.isNamed != request.isNamed || q.abandoned.Load() || q.isNamed && q.isReleased() {
 			continue
 		}
-		if file, err := s.directory.openForProducer(q.id); err == nil {
-			q.producer = producer
+		if file, err := q.attachProducer(producer); err == nil {
 			return q, file, nil
 		}
 	}
@@ -231,24 +251,44 @@ func (s *Server) attachQueue(producer *Producer, request hello) (*queueReader, *
 	}
 	// The first queue gets half of the budget. The last quarter is left for queues of the minimum size.
 	sizeBytes := (s.options.BudgetBytes*3/4 - usedBytes) * 2 / int64(2*len(queues)+3)
-	q, err := s.directory.createQueue(planGeometry(sizeBytes, request.subqueueCount))
+	target := s.directory
+	if request.isNamed {
+		target = s.namedDirectory
+	}
+	q, err := target.createQueue(planGeometry(sizeBytes, request))
 	if err != nil {
 		return nil, nil, fmt.Errorf("create queue: %w", err)
 	}
 	s.replaceQueues(append(slices.Clone(queues), q))
-	file, err := s.directory.openForProducer(q.id)
-	if err == nil {
-		q.producer = producer
-	}
+	file, err := q.attachProducer(producer)
 	return q, file, err
+}
+
+func (q *queueReader) attachProducer(producer *Producer) (file *os.File, err error) {
+	if !q.isNamed {
+		if file, err = q.openForProducer(); err != nil {
+			return nil, err
+		}
+	}
+	q.producer = producer
+	return file, nil
+}
+
+// getClientPath returns the path of a named queue for the hello reply. A container may mount the socket's directory anywhere.
+func (s *Server) getClientPath(q *queueReader) string {
+	if filepath.Dir(q.file.Name()) == filepath.Clean(s.options.SocketPath+namedDirectorySuffix) {
+		return filepath.Join(filepath.Base(s.options.SocketPath)+namedDirectorySuffix, filepath.Base(q.file.Name()))
+	}
+	return s.namedDirectory.getPath(q.id)
 }
 
 func (s *Server) detachQueue(q *queueReader, producer *Producer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if q.producer == producer {
+	if q != nil && q.producer == producer {
 		q.producer = nil
 	}
+	s.detached.Notify()
 }
 
 // removeQueue deletes a queue. A producer that is still connected reconnects and gets a new one.
@@ -263,29 +303,7 @@ func (s *Server) removeQueue(q *queueReader) {
 		_ = q.producer.conn.Close()
 	}
 	q.close()
-	if err := os.Remove(s.directory.getPath(q.id)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := deleteQueueFiles(q.file.Name()); err != nil {
 		s.options.Logger.Warn("deleting a producer queue failed", "error", err)
-	}
-}
-
-func (s *Server) reapPeriodically(ctx context.Context) {
-	for wait.Sleep(ctx, reapInterval) {
-		s.reapQueues()
-	}
-}
-
-// reapQueues marks the queues of processes that have exited. The next Drain reads and deletes them.
-func (s *Server) reapQueues() {
-	found := false
-	s.mutex.Lock()
-	for _, q := range *s.queues.Load() {
-		if q.producer == nil && q.lockIfUnused() {
-			q.abandoned.Store(true)
-			found = true
-		}
-	}
-	s.mutex.Unlock()
-	if found {
-		s.options.OnWakeup()
 	}
 }

@@ -17,7 +17,9 @@ import (
 
 const (
 	// socketVersion is the version of this client. The server also answers version 1, which gets no propagation message.
-	socketVersion = 4
+	socketVersion = 5
+	// minLaneVersion is the lowest version that has files with a lane, named queues, trigger IDs and model.OutcomeAcceptedUnstored.
+	minLaneVersion = 5
 	// minAgeVersion is the lowest version that has messageAge.
 	minAgeVersion = 4
 	// minServerVersion is the lowest version that this client accepts. It has no model.OutcomeMuted or model.OutcomeLimited.
@@ -27,17 +29,20 @@ const (
 	socketBufferBytes   = 16 << 10
 	maxServiceNameBytes = 255
 
-	helloPrefixBytes   = 11
-	helloReplyBytes    = 17
-	triggerPrefixBytes = 8 + traceIDBytes + 1
-	resultBytes        = 9
+	// helloNamed is a bit in the byte of the subqueue count.
+	helloNamed = 0x40
+
+	helloPrefixBytes = 11
+	helloReplyBytes  = 17
+	resultBytes      = 9
 )
 
 // After its hello, a client sends messages that start with one of these bytes.
 const (
 	messageWakeup = iota + 1
-	messageTrigger
+	messageTriggerWithoutID
 	messageAge // It sets model.TriggerRequest.Age of the next trigger.
+	messageTrigger
 )
 
 // hello is the first message of a client.
@@ -45,12 +50,17 @@ type hello struct {
 	version       uint8
 	queueID       uint64 // The queue that the client already writes to, or zero.
 	subqueueCount int
+	isNamed       bool
 	service       string
 }
 
 func (h hello) encode() []byte {
 	encoded := binary.LittleEndian.AppendUint64([]byte{h.version}, h.queueID)
-	return append(append(encoded, byte(h.subqueueCount), byte(len(h.service))), h.service...)
+	shape := byte(h.subqueueCount)
+	if h.isNamed {
+		shape |= helloNamed
+	}
+	return append(append(encoded, shape, byte(len(h.service))), h.service...)
 }
 
 func readHello(reader io.Reader) (hello, error) {
@@ -65,9 +75,14 @@ func readHello(reader io.Reader) (hello, error) {
 	if _, err := io.ReadFull(reader, service); err != nil {
 		return hello{}, fmt.Errorf("read service name: %w", err)
 	}
-	return hello{
+	request := hello{
 		version: min(prefix[0], socketVersion), queueID: binary.LittleEndian.Uint64(prefix[1:]), subqueueCount: int(prefix[9]), service: string(service),
-	}, nil
+	}
+	if request.version >= minLaneVersion && request.subqueueCount&helloNamed != 0 {
+		request.isNamed = true
+		request.subqueueCount &^= helloNamed
+	}
+	return request, nil
 }
 
 // helloReply answers a hello.
@@ -75,12 +90,17 @@ type helloReply struct {
 	version uint8 // The lower of the client's and the server's.
 	queueID uint64
 	host    model.HostKey
-	file    *os.File
+	file    *os.File // Nil for a named queue.
+	path    string   // Of a named queue.
 }
 
 func (w helloReply) send(conn *net.UnixConn) error {
 	encoded := binary.LittleEndian.AppendUint64([]byte{w.version}, w.queueID)
 	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(w.host))
+	if w.file == nil {
+		_, err := conn.Write(append(binary.LittleEndian.AppendUint16(encoded, uint16(len(w.path))), w.path...))
+		return err
+	}
 	_, _, err := conn.WriteMsgUnix(encoded, unix.UnixRights(int(w.file.Fd())), nil)
 	return err
 }
@@ -113,9 +133,15 @@ func receiveHelloReply(conn *net.UnixConn) (helloReply, error) {
 	}, nil
 }
 
-func appendTrigger(destination []byte, requestID uint64, id model.TraceID, name string) []byte {
-	destination = binary.LittleEndian.AppendUint64(append(destination, messageTrigger), requestID)
-	return append(append(append(destination, id[:]...), byte(len(name))), name...)
+// appendTrigger encodes a trigger for an agent of this socket version.
+func appendTrigger(destination []byte, version uint8, request *model.TriggerRequest) []byte {
+	if version >= minLaneVersion {
+		destination = binary.LittleEndian.AppendUint64(append(destination, messageTrigger), request.RequestID)
+		destination = binary.BigEndian.AppendUint64(destination, uint64(request.ID))
+	} else {
+		destination = binary.LittleEndian.AppendUint64(append(destination, messageTriggerWithoutID), request.RequestID)
+	}
+	return append(append(append(destination, request.TraceID[:]...), byte(len(request.Name))), request.Name...)
 }
 
 func appendAge(destination []byte, age time.Duration) []byte {
@@ -130,17 +156,25 @@ func readAge(reader io.Reader) (time.Duration, error) {
 }
 
 // readTrigger reads a trigger after its type byte. It allocates only if the name differs from request.Name.
-func readTrigger(reader *bufio.Reader, request *model.TriggerRequest) error {
-	encoded, err := reader.Peek(triggerPrefixBytes)
+func readTrigger(reader *bufio.Reader, hasID bool, request *model.TriggerRequest) error {
+	traceIDOffset := 8
+	if hasID {
+		traceIDOffset += 8
+	}
+	prefixBytes := traceIDOffset + traceIDBytes + 1
+	encoded, err := reader.Peek(prefixBytes)
 	if err != nil {
 		return err
 	}
-	if encoded, err = reader.Peek(triggerPrefixBytes + int(encoded[triggerPrefixBytes-1])); err != nil {
+	if encoded, err = reader.Peek(prefixBytes + int(encoded[prefixBytes-1])); err != nil {
 		return err
 	}
-	request.RequestID = binary.LittleEndian.Uint64(encoded)
-	request.TraceID = model.TraceID(encoded[8:])
-	if name := encoded[triggerPrefixBytes:]; string(name) != request.Name {
+	request.RequestID, request.ID = binary.LittleEndian.Uint64(encoded), 0
+	if hasID {
+		request.ID = model.TriggerID(binary.BigEndian.Uint64(encoded[8:]))
+	}
+	request.TraceID = model.TraceID(encoded[traceIDOffset:])
+	if name := encoded[prefixBytes:]; string(name) != request.Name {
 		request.Name = string(name)
 	}
 	_, err = reader.Discard(len(encoded))

@@ -30,12 +30,37 @@ var (
 // TriggerCallback receives the result of a trigger: nil if it was accepted. It must not block.
 type TriggerCallback func(id model.TraceID, token uint64, err error)
 
+// TriggerResult describes a trigger that was accepted.
+type TriggerResult struct {
+	// Stored says that the spans which the agents held are durable. Otherwise only the trigger is durable so far.
+	Stored bool
+}
+
+// TriggerResultCallback is a TriggerCallback that also receives the TriggerResult, which is zero with an error.
+type TriggerResultCallback func(id model.TraceID, token uint64, result TriggerResult, err error)
+
+// TriggerHandler is a TriggerCallback or a TriggerResultCallback. Neither conversion allocates.
+type TriggerHandler interface {
+	HandleResult(id model.TraceID, token uint64, result TriggerResult, err error)
+}
+
+// HandleResult calls callback.
+func (callback TriggerCallback) HandleResult(id model.TraceID, token uint64, _ TriggerResult, err error) {
+	callback(id, token, err)
+}
+
+// HandleResult calls callback.
+func (callback TriggerResultCallback) HandleResult(id model.TraceID, token uint64, result TriggerResult, err error) {
+	callback(id, token, result, err)
+}
+
 type pendingTrigger struct {
+	id        model.TriggerID
 	traceID   model.TraceID
 	name      string
 	token     uint64
-	callback  TriggerCallback // Nil once the trigger has ended.
-	deadline  time.Duration   // Relative to triggerTable.epoch.
+	callback  TriggerHandler // Nil once the trigger has ended.
+	deadline  time.Duration  // Relative to triggerTable.epoch.
 	sendCount uint32
 	outcome   model.Outcome
 }
@@ -43,7 +68,7 @@ type pendingTrigger struct {
 // getError maps the outcome to an error. A refusal of a repeated request says nothing about the earlier attempt.
 func (t *pendingTrigger) getError() error {
 	switch {
-	case t.outcome == model.OutcomeAccepted:
+	case t.outcome.IsAccepted():
 		return nil
 	case t.outcome == model.OutcomeInvalid:
 		return ErrInvalidTrigger
@@ -63,7 +88,7 @@ func (t *pendingTrigger) getError() error {
 func runCallbacks(ended []pendingTrigger) {
 	for index := range ended {
 		trigger := &ended[index]
-		trigger.callback(trigger.traceID, trigger.token, trigger.getError())
+		trigger.callback.HandleResult(trigger.traceID, trigger.token, TriggerResult{Stored: trigger.outcome == model.OutcomeAccepted}, trigger.getError())
 	}
 	clear(ended)
 }
@@ -116,16 +141,16 @@ func (t *triggerTable) add(trigger pendingTrigger) error {
 	return nil
 }
 
-// appendUnsent encodes the triggers that the current connection has not carried. withAges says that the agent reads messageAge.
-func (t *triggerTable) appendUnsent(destination []byte, withAges bool) []byte {
+// appendUnsent encodes the triggers that the current connection has not carried.
+func (t *triggerTable) appendUnsent(destination []byte, agentVersion uint8) []byte {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id := max(t.unsentID, t.oldestID); id < t.nextID; id++ {
 		if trigger := t.getEntryLocked(id); trigger.callback != nil {
-			if trigger.sendCount++; trigger.sendCount > 1 && withAges {
+			if trigger.sendCount++; trigger.sendCount > 1 && agentVersion >= minAgeVersion {
 				destination = appendAge(destination, time.Since(t.epoch)+triggerTimeout-trigger.deadline)
 			}
-			destination = appendTrigger(destination, id, trigger.traceID, trigger.name)
+			destination = appendTrigger(destination, agentVersion, &model.TriggerRequest{RequestID: id, ID: trigger.id, TraceID: trigger.traceID, Name: trigger.name})
 		}
 	}
 	t.unsentID = t.nextID

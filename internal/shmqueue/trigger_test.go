@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -50,6 +51,21 @@ func TestTriggerOutcomes(t *testing.T) {
 	}
 }
 
+func TestResultSaysWhetherSpansAreStored(t *testing.T) {
+	for _, outcome := range []model.Outcome{model.OutcomeAccepted, model.OutcomeAcceptedUnstored} {
+		agent, results := queuetest.NewAgent(t, "host"), make(chan shmqueue.TriggerResult, 1)
+		agent.Options.OnTriggers = queuetest.AnswerTriggers(outcome)
+		var callback shmqueue.TriggerResultCallback = func(_ model.TraceID, _ uint64, result shmqueue.TriggerResult, err error) {
+			assert.NoError(t, err)
+			results <- result
+		}
+		startProducer(t, agent.Start(), 0).SubmitTriggerTo(model.TraceID{1}, "slow", 0, callback)
+		require.Equal(t, outcome == model.OutcomeAccepted, (<-results).Stored)
+		startProducerWithoutLane(t, agent, 0).SubmitTriggerTo(model.TraceID{1}, "slow", 0, callback)
+		require.True(t, (<-results).Stored, "socket version 4 knows only model.OutcomeAccepted")
+	}
+}
+
 func TestUnansweredTriggerIsResentAfterRestart(t *testing.T) {
 	// The first agent may have recorded the trigger, so a refusal by the second does not mean "not recorded".
 	for outcome, expected := range map[model.Outcome]error{model.OutcomeAccepted: nil, model.OutcomeOverloaded: shmqueue.ErrUnavailable} {
@@ -57,7 +73,7 @@ func TestUnansweredTriggerIsResentAfterRestart(t *testing.T) {
 		received := make(chan model.TriggerRequest, 1)
 		agent.Options.OnTriggers = func(_ *shmqueue.Producer, requests []model.TriggerRequest) { received <- requests[0] }
 		result := submitTrigger(startProducer(t, agent.Start(), 0), "slow")
-		if actual := <-received; actual != (model.TriggerRequest{TraceID: model.TraceID{1}, Name: "slow", Service: "checkout"}) {
+		if actual := <-received; actual.ID == 0 || actual != (model.TriggerRequest{ID: actual.ID, TraceID: model.TraceID{1}, Name: "slow", Service: "checkout"}) {
 			t.Fatalf("unexpected request %+v", actual)
 		}
 		agent.Stop()

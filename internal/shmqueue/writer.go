@@ -31,7 +31,8 @@ type Scope struct {
 // writer is the client's view of its queue.
 type writer struct {
 	subqueues    [maxSubqueueCount]subqueueWriter
-	subqueueMask atomic.Uint32 // Changed only while every subqueue is locked.
+	lane         subqueueWriter // Its mutex is taken after that of a subqueue. It has no backlog.
+	subqueueMask atomic.Uint32  // Changed only while every subqueue is locked.
 	// header and queue are changed only while every subqueue is locked. Without a queue, header is in the heap, and subqueue
 	// 0 has no capacity and takes all records into its backlog.
 	header *sharedHeader
@@ -59,7 +60,10 @@ type subqueueWriter struct {
 	knownTail uint64 // At most tail. It avoids reading the server's cache line for each record.
 	watermark uint64
 	backlog   backlog
-	_         [32]byte // Pads the struct to two cache lines.
+	// unaccountedBytes is the length of the backlog up to its last record that no open visit in the file accounts for.
+	unaccountedBytes int
+	// lastDroppedID is a trace that the lane marks as having lost a record.
+	lastDroppedID model.TraceID
 }
 
 func newWriter(resource []byte, maxBacklogBytes int64, wake wait.Signal) *writer {
@@ -83,23 +87,24 @@ func (w *writer) RegisterScope(scope []byte) Scope {
 	return Scope{offset: uint16(offset)}
 }
 
-// WriteSpan copies an encoded OTLP Span into the queue, or drops and counts it. It never waits for the agent.
+// WriteSpan copies an encoded OTLP Span into the queue, or drops and counts it. It never waits for the agent. The span must
+// belong to a visit whose start is written and whose end is not.
 func (w *writer) WriteSpan(scope *Scope, id model.TraceID, span []byte) {
 	var prefix [recordHeaderBytes + spanPrefixBytes]byte
 	*(*model.TraceID)(prefix[recordHeaderBytes:]) = id
 	binary.LittleEndian.PutUint16(prefix[recordHeaderBytes+traceIDBytes:], scope.offset)
 	if payloadBytes := spanPrefixBytes + len(span); payloadBytes <= maxPayloadBytes && scope.inline == nil {
 		putRecordHeader(prefix[:], recordSpan, payloadBytes)
-		w.writeRecords(id, prefix[:], span)
+		w.writeRecords(id, nil, prefix[:], span)
 		return
 	}
 	if len(span) > MaxSpanBytes || len(scope.inline) > MaxSourceBytes {
 		subqueue := w.lockSubqueue(id)
-		w.dropRecordLocked()
+		w.dropRecordLocked(subqueue, id, nil)
 		subqueue.mutex.Unlock()
 		return
 	}
-	w.writeRecords(id, nil, encodeFragments(slices.Concat(prefix[recordHeaderBytes:], scope.inline, span)))
+	w.writeRecords(id, nil, nil, encodeFragments(slices.Concat(prefix[recordHeaderBytes:], scope.inline, span)))
 }
 
 // WriteEvent copies a breadcrumb into the queue, or drops and counts it. It never waits for the agent.
@@ -107,15 +112,14 @@ func (w *writer) WriteEvent(event *model.Event) {
 	var record [recordHeaderBytes + maxEventBytes]byte
 	payloadBytes := encodeEvent((*[maxEventBytes]byte)(record[recordHeaderBytes:]), event)
 	putRecordHeader(record[:], recordEvent, payloadBytes)
-	w.writeRecords(event.TraceID, record[:recordHeaderBytes+payloadBytes], nil)
+	w.writeRecords(event.TraceID, event, record[:recordHeaderBytes+payloadBytes], nil)
 }
 
 // GetDroppedCount returns the number of records that were too large or found the queue and the backlog full.
 func (w *writer) GetDroppedCount() uint64 { return w.droppedCount.Load() }
 
 func selectSubqueue(id model.TraceID, subqueueMask uint32) uint32 {
-	const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing.
-	return uint32((binary.LittleEndian.Uint64(id[:])^binary.BigEndian.Uint64(id[8:]))*multiplier>>56) & subqueueMask
+	return uint32((binary.LittleEndian.Uint64(id[:])^binary.BigEndian.Uint64(id[8:]))*hashMultiplier>>56) & subqueueMask
 }
 
 func (w *writer) lockSubqueue(id model.TraceID) *subqueueWriter {
@@ -130,21 +134,35 @@ func (w *writer) lockSubqueue(id model.TraceID) *subqueueWriter {
 	}
 }
 
-// writeRecords writes the concatenation of prefix and body: one record, or all fragments of one span.
-func (w *writer) writeRecords(id model.TraceID, prefix, body []byte) {
+// writeRecords writes the concatenation of prefix and body: one record, or all fragments of one span. If event is not nil,
+// prefix is its record.
+func (w *writer) writeRecords(id model.TraceID, event *model.Event, prefix, body []byte) {
 	subqueue := w.lockSubqueue(id)
 	if !subqueue.backlog.isEmpty() {
 		w.flushSubqueueLocked(subqueue)
 	}
-	switch byteCount := len(prefix) + len(body); {
-	case subqueue.backlog.isEmpty() && subqueue.hasCapacity(byteCount):
+	if subqueue.backlog.isEmpty() && subqueue.hasCapacity(len(prefix)+len(body)) {
 		w.publishLocked(subqueue, prefix, body)
-	case w.backlogBytes.Load()+int64(byteCount) <= w.maxBacklogBytes:
-		w.deferLocked(subqueue, prefix, body, time.Now().UnixNano())
-	default:
-		w.dropRecordLocked()
+	} else {
+		w.handleFullSubqueueLocked(subqueue, id, event, prefix, body)
 	}
 	subqueue.mutex.Unlock()
+}
+
+func (w *writer) handleFullSubqueueLocked(subqueue *subqueueWriter, id model.TraceID, event *model.Event, prefix, body []byte) {
+	isStart := event != nil && event.Kind == model.EventVisitStart
+	if isStart && w.writeToLaneLocked(prefix) {
+		return
+	}
+	if w.backlogBytes.Load()+int64(len(prefix)+len(body)) > w.maxBacklogBytes {
+		w.dropRecordLocked(subqueue, id, event)
+		return
+	}
+	now := time.Now().UnixNano()
+	w.deferLocked(subqueue, prefix, body, now)
+	if hasLane := len(w.lane.data) > 0; isStart || !hasLane {
+		w.markUnaccountedLocked(subqueue, now)
+	}
 }
 
 func (subqueue *subqueueWriter) hasCapacity(byteCount int) bool {
@@ -181,19 +199,17 @@ func (w *writer) requestWakeupLocked() {
 func (w *writer) deferLocked(subqueue *subqueueWriter, prefix, body []byte, sinceUnixNano int64) {
 	w.backlogBytes.Add(int64(len(prefix) + len(body)))
 	if subqueue.backlog.isEmpty() {
-		if w.header.backlogSubqueueCount.Add(1) == 1 {
-			w.header.backlogSinceUnixNano.Store(sinceUnixNano)
-		}
 		w.wake.Notify()
 	}
 	subqueue.backlog.push(prefix, body, sinceUnixNano)
 }
 
-func (w *writer) dropRecordLocked() {
-	w.droppedCount.Add(1)
-	if w.header.lossSinceUnixNano.Load() == 0 {
-		w.header.lossSinceUnixNano.CompareAndSwap(0, time.Now().UnixNano())
+// markUnaccountedLocked makes the agent wait for the backlog, up to its last record.
+func (w *writer) markUnaccountedLocked(subqueue *subqueueWriter, sinceUnixNano int64) {
+	if subqueue.unaccountedBytes == 0 && w.header.backlogSubqueueCount.Add(1) == 1 {
+		w.header.backlogSinceUnixNano.Store(sinceUnixNano)
 	}
+	subqueue.unaccountedBytes = subqueue.backlog.byteCount
 }
 
 // flushSubqueueLocked moves records from a backlog that is not empty to the subqueue, while they fit.
@@ -211,11 +227,16 @@ func (w *writer) flushSubqueueLocked(subqueue *subqueueWriter) {
 		}
 		subqueue.backlog.discard(len(record))
 		w.backlogBytes.Add(-int64(len(record)))
+		if subqueue.unaccountedBytes > 0 {
+			subqueue.unaccountedBytes -= len(record)
+			if subqueue.unaccountedBytes == 0 {
+				w.header.backlogSubqueueCount.Add(-1)
+			}
+		}
 	}
-	w.header.backlogSubqueueCount.Add(-1)
 }
 
-// flushBacklog reports whether the backlog is empty afterwards. Otherwise it publishes the time of its oldest record.
+// flushBacklog reports whether the backlog is empty afterwards. It also advances the published time of the backlog.
 func (w *writer) flushBacklog() bool {
 	if w.backlogBytes.Load() == 0 {
 		return true
@@ -229,7 +250,7 @@ func (w *writer) flushBacklog() bool {
 		if !subqueue.backlog.isEmpty() {
 			w.flushSubqueueLocked(subqueue)
 		}
-		if !subqueue.backlog.isEmpty() {
+		if subqueue.unaccountedBytes > 0 {
 			sinceUnixNano = min(sinceUnixNano, subqueue.backlog.chunks[0].sinceUnixNano)
 		}
 		subqueue.mutex.Unlock()
@@ -244,14 +265,20 @@ func (w *writer) replaceQueue(queue *mapping, unreadSince time.Time) {
 	w.sourceMutex.Lock()
 	defer w.sourceMutex.Unlock()
 	var backlogs [maxSubqueueCount]backlog
+	backlogSince := time.Now().UnixNano()
 	for index := range w.subqueues {
 		subqueue := &w.subqueues[index]
 		subqueue.mutex.Lock()
 		defer subqueue.mutex.Unlock()
 		backlogs[index] = subqueue.backlog
 		subqueue.ring, subqueue.backlog, subqueue.position, subqueue.knownTail = ring{}, backlog{}, 0, 0
+		subqueue.unaccountedBytes, subqueue.lastDroppedID = 0, model.TraceID{}
+		if !backlogs[index].isEmpty() {
+			backlogSince = min(backlogSince, backlogs[index].chunks[0].sinceUnixNano)
+		}
 	}
-	lossSince, backlogSince := w.header.lossSinceUnixNano.Load(), w.header.backlogSinceUnixNano.Load()
+	w.lane.ring, w.lane.position, w.lane.knownTail = ring{}, 0, 0
+	lossSince := w.header.lossSinceUnixNano.Load()
 	if w.queue != nil {
 		if lossSince == 0 || lossSince > unreadSince.UnixNano() {
 			lossSince = unreadSince.UnixNano()
@@ -277,13 +304,19 @@ func (w *writer) adoptQueueLocked(lossSinceUnixNano int64) {
 	w.header.lossSinceUnixNano.Store(lossSinceUnixNano)
 	copy(w.queue.getSourceTable(), w.sourceTable)
 	w.subqueueMask.Store(uint32(w.queue.subqueueCount - 1))
+	watermark := min(w.queue.subqueueBytes/4, maxUndrainedBytes/w.queue.subqueueCount)
 	for index := range w.queue.subqueueCount {
-		subqueue := &w.subqueues[index]
-		subqueue.ring = w.queue.getRing(index)
-		subqueue.position, subqueue.knownTail = subqueue.head.Load(), subqueue.tail.Load()
-		subqueue.offset = int(subqueue.position % uint64(len(subqueue.data)))
-		subqueue.watermark = uint64(min(w.queue.subqueueBytes/4, maxUndrainedBytes/w.queue.subqueueCount))
+		w.subqueues[index].adoptRing(w.queue.getRing(index), watermark)
 	}
+	if w.queue.laneBytes > 0 {
+		w.lane.adoptRing(w.queue.getLane(), watermark)
+	}
+}
+
+func (subqueue *subqueueWriter) adoptRing(r ring, watermark int) {
+	subqueue.ring, subqueue.watermark = r, uint64(watermark)
+	subqueue.position, subqueue.knownTail = r.head.Load(), r.tail.Load()
+	subqueue.offset = int(subqueue.position % uint64(len(r.data)))
 }
 
 // redistributeLocked moves the records of a previous backlog to the subqueues of the current queue.
@@ -296,6 +329,7 @@ func (w *writer) redistributeLocked(previous *backlog, sinceUnixNano int64) {
 			subqueue = &w.subqueues[selectSubqueue(model.TraceID(record[recordHeaderBytes:]), w.subqueueMask.Load())]
 		}
 		w.deferLocked(subqueue, record, nil, sinceUnixNano)
+		w.markUnaccountedLocked(subqueue, sinceUnixNano)
 		previous.discard(len(record))
 	}
 }

@@ -14,6 +14,7 @@ const (
 	tagHasInboundCall
 	tagHasHost
 	tagHasSpanID
+	tagAborted // With tagEnded.
 )
 
 // MaxEventBytes bounds what AppendEvent appends.
@@ -35,8 +36,17 @@ type entry struct {
 	spanID               [8]byte // model.Call.SpanID or model.Visit.ParentSpanID.
 	spanCount, callCount uint32
 	flags                uint8
-	ended                bool
+	state                visitState
 }
+
+// visitState only rises. A call is always visitOpen.
+type visitState uint8
+
+const (
+	visitOpen    visitState = iota
+	visitAborted            // Its end will not arrive, so its counts are unknown.
+	visitEnded
+)
 
 // AppendEvent appends the encoding of one event. The concatenation of encodings, in arrival order, is valid input
 // for Breadcrumbs.Merge.
@@ -49,7 +59,14 @@ func AppendEvent(dst []byte, event *model.Event) []byte {
 	}
 	e.id, e.inboundCall, e.host = event.VisitID, event.Visit.CallID, event.Visit.Caller
 	e.spanID, e.spanCount, e.callCount = event.Visit.ParentSpanID, event.SpanCount, event.CallCount
-	e.flags, e.ended = uint8(event.Visit.Flags&^model.VisitOpen), event.Kind == model.EventVisitEnd
+	e.flags = uint8(event.Visit.Flags &^ model.VisitOpen)
+	switch event.Kind {
+	case model.EventVisitEnd:
+		e.state = visitEnded
+	case model.EventVisitAbort:
+		e.state = visitAborted
+	default:
+	}
 	return e.appendTo(dst)
 }
 
@@ -71,7 +88,10 @@ func (e *entry) appendTo(dst []byte) []byte {
 		dst[tagOffset] |= tagHasSpanID
 		dst = append(dst, e.spanID[:]...)
 	}
-	if e.ended {
+	if e.state == visitAborted {
+		dst[tagOffset] |= tagAborted
+	}
+	if e.state != visitOpen {
 		dst[tagOffset] |= tagEnded
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.spanCount)), uint64(e.callCount))
 	}
@@ -82,7 +102,7 @@ func (e *entry) appendTo(dst []byte) []byte {
 func (b *Breadcrumbs) appendEntry(reader *codec.Reader) *entry {
 	b.entries = append(b.entries, entry{})
 	e, tag := &b.entries[len(b.entries)-1], reader.ReadUint8()
-	e.flags, e.id, e.isCall, e.ended = reader.ReadUint8(), reader.ReadFixed64(), tag&tagCall != 0, tag&tagEnded != 0
+	e.flags, e.id, e.isCall = reader.ReadUint8(), reader.ReadFixed64(), tag&tagCall != 0
 	if tag&tagHasInboundCall != 0 {
 		e.inboundCall = model.CallID(reader.ReadFixed64())
 	}
@@ -92,8 +112,11 @@ func (b *Breadcrumbs) appendEntry(reader *codec.Reader) *entry {
 	if tag&tagHasSpanID != 0 {
 		binary.LittleEndian.PutUint64(e.spanID[:], reader.ReadFixed64())
 	}
-	if e.ended {
-		e.spanCount, e.callCount = reader.ReadUvarint32(), reader.ReadUvarint32()
+	if tag&tagEnded != 0 {
+		e.state, e.spanCount, e.callCount = visitEnded, reader.ReadUvarint32(), reader.ReadUvarint32()
+	}
+	if tag&tagAborted != 0 {
+		e.state = visitAborted
 	}
 	return e
 }
@@ -123,20 +146,28 @@ func (b *Breadcrumbs) Truncate(maxCount int) bool {
 func (b *Breadcrumbs) Len() int { return len(b.entries) }
 
 // Merge applies the output of AppendEvent or AppendTo. A later entry replaces an earlier one with the same ID, except
-// that an ended visit stays ended. Merging a suffix of the input again therefore changes nothing.
+// that a visit's state never falls. Merging a suffix of the input again therefore changes nothing.
 func (b *Breadcrumbs) Merge(encoded []byte) {
 	reader := codec.NewReader(encoded)
 	for reader.HasMore() {
 		count := len(b.entries)
 		update := b.appendEntry(&reader)
 		if existing := b.findEntry(update.entryKey, count); existing != nil {
-			if update.ended || !existing.ended {
-				existing.inboundCall, existing.host, existing.spanID, existing.flags = update.inboundCall, update.host, update.spanID, update.flags
-				existing.spanCount, existing.callCount, existing.ended = update.spanCount, update.callCount, update.ended
-			}
+			existing.applyUpdate(update)
 			b.entries = b.entries[:count]
 		}
 	}
+}
+
+func (e *entry) applyUpdate(update *entry) {
+	if e.state == visitEnded && update.state != visitEnded {
+		return
+	}
+	if update.state != visitAborted { // An abort does not describe the visit.
+		e.inboundCall, e.host, e.spanID, e.flags = update.inboundCall, update.host, update.spanID, update.flags
+		e.spanCount, e.callCount = update.spanCount, update.callCount
+	}
+	e.state = max(e.state, update.state)
 }
 
 // findEntry searches the first count entries.
@@ -192,10 +223,18 @@ func (b *Breadcrumbs) FillReport(report *model.Report, exactSpanCount uint32, ma
 			report.Calls = append(report.Calls, model.Call{ID: model.CallID(e.id), Callee: e.host, SpanID: e.spanID, Flags: model.CallFlags(e.flags)})
 			continue
 		}
+		// An abort alone proves nothing: another process may have ended the visit, in a summary that is overwritten.
+		if hasStart := e.flags != 0 || e.inboundCall != 0; e.state == visitAborted && !hasStart {
+			continue
+		}
 		visit := model.Visit{CallID: e.inboundCall, Caller: e.host, ParentSpanID: e.spanID, Flags: model.VisitFlags(e.flags)}
-		if !e.ended {
+		switch e.state {
+		case visitOpen:
 			visit.Flags |= model.VisitOpen
 			allVisitsCounted = false
+		case visitAborted: // At least the span that was open is lost.
+			report.Flags |= model.ReportSpansDropped | model.ReportRecordsDropped
+		case visitEnded:
 		}
 		missingSpanCount += int64(e.spanCount)
 		missingCallCount += int64(e.callCount)

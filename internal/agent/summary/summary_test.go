@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -32,6 +34,35 @@ func TestMergeKeepsArrivalOrderAndIgnoresReplay(t *testing.T) {
 		if actual.Flags != 0 || !slices.Equal(expected.Visits, actual.Visits) || !slices.Equal(expected.Calls, actual.Calls) {
 			t.Errorf("expected %+v, actual %+v", expected, actual)
 		}
+	}
+}
+
+func TestAbortEndsOnlyAnOpenVisit(t *testing.T) {
+	const start, end, abort = model.EventVisitStart, model.EventVisitEnd, model.EventVisitAbort
+	const lossFlags = model.ReportSpansDropped | model.ReportRecordsDropped
+	visits := []model.Visit{{CallID: 2, Caller: 3}}
+	for _, test := range []struct {
+		kinds    []model.EventKind
+		expected model.Report
+	}{
+		{[]model.EventKind{start, abort}, model.Report{Visits: visits, Flags: lossFlags}},
+		{[]model.EventKind{abort, start}, model.Report{Visits: visits, Flags: lossFlags}},
+		{[]model.EventKind{start, end, abort}, model.Report{Visits: visits}},
+		{[]model.EventKind{start, abort, end}, model.Report{Visits: visits}},
+		{[]model.EventKind{abort}, model.Report{}},
+	} {
+		var breadcrumbs Breadcrumbs
+		for _, kind := range test.kinds {
+			event := model.Event{Kind: kind, VisitID: 1}
+			if kind != abort {
+				event.Visit = visits[0]
+			}
+			breadcrumbs.Merge(AppendEvent(nil, &event))
+			breadcrumbs.Load(breadcrumbs.AppendTo(nil))
+		}
+		var actual model.Report
+		breadcrumbs.FillReport(&actual, 0, false)
+		require.Equal(t, test.expected, actual, "kinds=%v", test.kinds)
 	}
 }
 

@@ -3,6 +3,8 @@ package breadcrumb
 import (
 	"encoding/json"
 	"regexp"
+
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 // Propagation is what an agent tells the Go library about its cluster. It has a JSON form, and is immutable once shared.
@@ -25,4 +27,9 @@ func (p Propagation) MarshalJSON() ([]byte, error) {
 		Key  *Key   `json:"key,omitempty"`
 		Text string `json:"external_addresses,omitempty"`
 	}{p.Key, p.ExternalAddressText})
+}
+
+// DescribeForPlugin returns the JSON fields that a plug-in on this host gets, which has no cipher.
+func (p Propagation) DescribeForPlugin(host model.HostKey, grpcPort string) map[string]string {
+	return map[string]string{"token": string(p.Key.AppendToken(nil, host)), "external_addresses": p.ExternalAddressText, "grpc_port": grpcPort}
 }

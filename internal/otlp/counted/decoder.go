@@ -10,6 +10,7 @@ import (
 	"iter"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -93,13 +94,17 @@ func (marker Marker) RecordsAfterSpans(key *breadcrumb.Key) iter.Seq[Record] {
 
 func (marker Marker) yieldRecords(types string, key *breadcrumb.Key, yield func(Record) bool) {
 	for line := range bytes.SplitSeq(marker.records, []byte("\n")) {
-		if len(line) >= 2 && line[1] == ' ' && bytes.ContainsAny(line[:1], types) && !yield(parseRecord(line, key)) {
+		if len(line) >= 2 && line[1] == ' ' && bytes.ContainsAny(line[:1], types) && !yield(ParseRecord(line, key)) {
 			return
 		}
 	}
 }
 
-func parseRecord(line []byte, key *breadcrumb.Key) (record Record) {
+// ParseRecord parses a line S, E, C or L that has no newline. Any other line is malformed.
+func ParseRecord(line []byte, key *breadcrumb.Key) (record Record) {
+	if len(line) < 2 || line[1] != ' ' || strings.IndexByte("SECL", line[0]) < 0 {
+		return Record{}
+	}
 	fields, event := fieldReader{rest: line[2:]}, &record.Event
 	if line[0] == 'L' {
 		return Record{LossAge: fields.readMilliseconds(model.UnlimitedAge)}
@@ -116,6 +121,14 @@ func parseRecord(line []byte, key *breadcrumb.Key) (record Record) {
 		*event = model.Event{TraceID: event.TraceID}
 	}
 	return record
+}
+
+// ParseTraceID returns the trace ID of a line S, E or C, and any value for another line.
+func ParseTraceID(line []byte) (id model.TraceID) {
+	if len(line) >= 2+2*len(id) {
+		_, _ = hex.Decode(id[:], line[2:2+2*len(id)])
+	}
+	return id
 }
 
 // fieldReader splits one line.

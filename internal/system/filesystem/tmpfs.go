@@ -26,3 +26,10 @@ func CreateTmpfsDirectory(name string, requiredBytes int64) (string, error) {
 	}
 	return path, nil
 }
+
+// IsOnTmpfs reports whether path exists and is on a Linux tmpfs.
+func IsOnTmpfs(path string) bool {
+	const tmpfsMagic = 0x01021994
+	var fileSystem syscall.Statfs_t
+	return syscall.Statfs(path, &fileSystem) == nil && fileSystem.Type == tmpfsMagic
+}

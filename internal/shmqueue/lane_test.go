@@ -1,0 +1,111 @@
+package shmqueue_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+func (p *producer) writeVisitEvent(trace byte, kind model.EventKind) {
+	p.WriteEvent(&model.Event{TraceID: model.TraceID{trace}, Kind: kind, VisitID: uint64(trace), Visit: model.Visit{Flags: model.VisitRoot}})
+}
+
+// writeVisits writes visits of 1,000 bytes for the traces 1 to visitCount.
+func (p *producer) writeVisits(visitCount byte) {
+	for trace := range visitCount {
+		p.writeVisitEvent(trace+1, model.EventVisitStart)
+		p.writeSpans(trace+1, 1, 1000)
+		p.writeVisitEvent(trace+1, model.EventVisitEnd)
+	}
+}
+
+// closeWithoutFlush releases the queue as a kill does.
+func (p *producer) closeWithoutFlush(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_ = p.Close(ctx)
+}
+
+// startSmallAgent gives its queue space for 33 of those visits, and its lane for 94 starts.
+func startSmallAgent(t *testing.T) *queuetest.Agent {
+	agent := queuetest.NewAgent(t, "host")
+	agent.Options.BudgetBytes = 64 << 10
+	return agent.Start()
+}
+
+func collectTraceIDs(events []model.Event) map[model.TraceID]bool {
+	ids := map[model.TraceID]bool{}
+	for _, event := range events {
+		ids[event.TraceID] = true
+	}
+	return ids
+}
+
+func TestBacklogOfOpenVisitsHoldsNoOtherTraceBack(t *testing.T) {
+	agent := startSmallAgent(t)
+	startProducer(t, agent, 64<<20).writeVisits(100)
+	records := agent.Drain()
+	require.Less(t, len(records.Spans), 100)
+	require.Len(t, records.FilterEvents(model.EventVisitStart), 100)
+	require.Zero(t, records.BacklogAge)
+	checkSpans(t, agent.WaitForSpans(100), 100)
+	require.Empty(t, agent.Drain().Drops)
+}
+
+func TestExitWithBacklogAbortsExactlyItsVisits(t *testing.T) {
+	agent := startSmallAgent(t)
+	p := startProducer(t, agent, 64<<20)
+	p.writeVisits(40)
+	p.closeWithoutFlush(t)
+	records := waitForQueueDeletion(t, agent)
+	ended, aborted := collectTraceIDs(records.FilterEvents(model.EventVisitEnd)), collectTraceIDs(records.FilterEvents(model.EventVisitAbort))
+	for trace := range byte(40) {
+		require.NotEqual(t, ended[model.TraceID{trace + 1}], aborted[model.TraceID{trace + 1}], "trace %d", trace+1)
+	}
+	require.NotEmpty(t, aborted)
+	require.Empty(t, records.Drops)
+}
+
+func TestDropsMarkExactlyTheirTraces(t *testing.T) {
+	agent := startSmallAgent(t)
+	startProducer(t, agent, 0).writeVisits(60)
+	records := agent.Drain()
+	require.NotEmpty(t, records.DroppedIDs)
+	require.Empty(t, records.Drops)
+	for index, id := range records.DroppedIDs {
+		require.Equal(t, model.TraceID{byte(len(records.Spans) + index + 1)}, id)
+	}
+	require.Equal(t, 60, len(records.Spans)+len(records.DroppedIDs))
+	require.Equal(t, 60, len(records.FilterEvents(model.EventVisitEnd))+len(records.FilterEvents(model.EventVisitAbort)), "no visit stays open")
+}
+
+func TestDropBeyondTheLaneIsLossOfAllTraces(t *testing.T) {
+	agent := startSmallAgent(t)
+	startProducer(t, agent, 0).writeVisits(255)
+	require.Len(t, agent.Drain().Drops, 1)
+}
+
+func TestBacklogBeyondTheLaneIsReportedUntilEveryStartHasArrived(t *testing.T) {
+	agent := startSmallAgent(t)
+	startProducer(t, agent, 64<<20).writeVisits(255)
+	testutil.WaitUntil(t, "every start arrives", func() bool {
+		records := agent.Drain()
+		hasAllStarts := len(records.FilterEvents(model.EventVisitStart)) == 255
+		require.True(t, hasAllStarts || records.BacklogAge > 0)
+		return hasAllStarts && records.BacklogAge == 0
+	})
+	require.Empty(t, agent.Drain().Drops)
+}
+
+func TestExitWithBacklogBeyondTheLaneIsLossOfAllTraces(t *testing.T) {
+	agent := startSmallAgent(t)
+	p := startProducer(t, agent, 64<<20)
+	p.writeVisits(255)
+	p.closeWithoutFlush(t)
+	require.NotEmpty(t, waitForQueueDeletion(t, agent).Drops)
+}
