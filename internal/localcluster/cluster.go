@@ -6,6 +6,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,8 +38,10 @@ type Options struct {
 	DataDirectory string
 	HostNames     []string // One agent each.
 	BufferBytes   int64    // Per agent.
-	Coordinators  int
-	Shards        int // Zero selects the default.
+	// BufferBytesByHost replaces BufferBytes for the hosts that it names.
+	BufferBytesByHost map[string]int64
+	Coordinators      int
+	Shards            int // Zero selects the default.
 	// CoordinatorAddresses, with Coordinators zero, connects the agents to coordinators that run elsewhere.
 	CoordinatorAddresses []string
 	// BasePort selects consecutive ports. Otherwise DefaultPorts selects ports from 7480 and 4317, and with
@@ -54,6 +57,10 @@ type Options struct {
 	CPUList              string // Restricts all nodes to these CPUs, in the syntax of taskset. Linux only.
 	CoordinatorCPUList   string // Replaces CPUList for coordinators.
 	Niceness             int    // A positive value lowers the scheduling priority of all nodes.
+}
+
+func (o *Options) getBufferBytes(hostName string) int64 {
+	return cmp.Or(o.BufferBytesByHost[hostName], o.BufferBytes)
 }
 
 // Cluster is a running local cluster. Its methods are safe for concurrent use.

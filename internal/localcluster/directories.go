@@ -32,7 +32,11 @@ func (c *Cluster) acquireDataDirectory() error {
 // acquireRuntimeDirectory derives the name from the data directory, so that a resumed cluster has the same socket
 // paths. The name is short because a socket path has at most 103 bytes on macOS.
 func (c *Cluster) acquireRuntimeDirectory() error {
-	parent, err := filesystem.CreateTmpfsDirectory("local.clusters", c.options.BufferBytes*int64(len(c.options.HostNames)))
+	var totalBytes int64
+	for _, name := range c.options.HostNames {
+		totalBytes += c.options.getBufferBytes(name)
+	}
+	parent, err := filesystem.CreateTmpfsDirectory("local.clusters", totalBytes)
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (c *Cluster) defineAgent(index int, ports []int, peers string) *Node {
 	node.Command = slices.Concat(c.buildCommandPrefix(node, transport.RoleAgent), []string{
 		"--host", node.Name,
 		"--buffer-dir", node.BufferDirectory,
-		"--buffer-size", bytesize.Size(c.options.BufferBytes).String(),
+		"--buffer-size", bytesize.Size(c.options.getBufferBytes(node.Name)).String(),
 		"--socket", node.SocketPath,
 		"--grpc-address", node.GRPCAddress,
 		"--http-address", formatAddress(ports[1]),

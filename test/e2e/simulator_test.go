@@ -34,12 +34,16 @@ func runSimulator(t *testing.T, arguments ...string) error {
 	return root.ExecuteContext(t.Context())
 }
 
-// requireSimulatorReport tolerates a late generator, which depends on the machine's speed, and no other failure.
 func requireSimulatorReport(t *testing.T, arguments ...string) *report.Report {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "report.json")
-	runErr := runSimulator(t, append(arguments, "--report", path)...)
-	actual, err := report.ReadReport(path)
+	return requireNoViolation(t, path, runSimulator(t, append(arguments, "--report", path)...))
+}
+
+// requireNoViolation tolerates a late generator, which depends on the machine's speed, and no other failure.
+func requireNoViolation(t *testing.T, reportPath string, runErr error) *report.Report {
+	t.Helper()
+	actual, err := report.ReadReport(reportPath)
 	require.NoError(t, err)
 	if actual.ViolationCount != 0 || actual.Valid != (runErr == nil) {
 		t.Fatalf("valid %t, error %v, violations %+v", actual.Valid, runErr, actual.Violations)

@@ -312,7 +312,7 @@ func TestReadableLatencyIsMeasuredByPolling(t *testing.T) {
 // delayDelivery makes every span reach its agent at deliveryTime.
 func (s *fakeStore) delayDelivery(deliveryTime time.Duration) {
 	for host := range s.workload.Hosts {
-		s.log.MarkDelivered(deliveryTime, s.log.AddBatch(host, -1, workload.Never))
+		s.log.MarkDelivered(s.log.AddBatch(host, -1, workload.Never), deliveryTime, deliveryTime)
 	}
 }
 

@@ -85,20 +85,23 @@ func (c *Checker) newFaultIndex(faults []report.Fault) *faultIndex {
 		}
 		for _, name := range fault.Nodes {
 			if host, found := c.hostIndexes[name]; found && fault.IsFailure() {
-				index.addFault(host, fault.Action, period)
+				index.addFault(host, &fault, period)
 			}
 		}
 	}
 	return index
 }
 
-func (index *faultIndex) addFault(host int, action string, period interval) {
+func (index *faultIndex) addFault(host int, fault *report.Fault, period interval) {
 	index.faultsByHost[host].addInterval(period)
+	if fault.TargetsServices() {
+		return // The agent keeps running, so it must keep what it has received.
+	}
 	index.faultsByService[index.hosts[host].Service].addInterval(period)
-	if action != scenario.ActionSlow {
+	if fault.Action != scenario.ActionSlow {
 		index.silenceByHost[host].addInterval(period)
 	}
-	if action != scenario.ActionPartition {
+	if fault.Action != scenario.ActionPartition {
 		index.stopsByHost[host].addInterval(period)
 	}
 }

@@ -3,7 +3,6 @@ package checker
 import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
-	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 )
 
@@ -50,8 +49,8 @@ func (c *Checker) RecordPolling(outcomes *report.Outcomes, polled *PollResult, f
 func (c *Checker) hadReachedAgent(loss *firstReadLoss, faults *faultIndex) bool {
 	submissionTime := c.getHostLog(loss.trigger.Host).GetWriteTime(loss.trigger.Time)
 	deliveryTime := c.getHostLog(int(loss.Host)).GetDeliveryTime(int(loss.Host), loss.SpanTime)
-	if deliveryTime > submissionTime || submissionTime == workload.Never {
+	if !loss.WasWritten || deliveryTime > submissionTime || submissionTime == workload.Never {
 		return false
 	}
-	return c.workload.Hosts[loss.Host].Ingest != scenario.IngestLibrary || !faults.stopsByHost[loss.Host].coversInterval(deliveryTime+queueReadDelay, submissionTime)
+	return !c.workload.Hosts[loss.Host].Ingest.UsesQueue() || !faults.stopsByHost[loss.Host].coversInterval(deliveryTime+queueReadDelay, submissionTime)
 }

@@ -15,6 +15,7 @@ type Loss struct {
 	Host         int32
 	RequestStart time.Duration
 	SpanTime     time.Duration // Of the first absent span.
+	WasWritten   bool          // The process of the visit still ran at SpanTime.
 	IsReferenced bool          // A stored record refers to the visit.
 }
 
@@ -31,7 +32,7 @@ func (v *verifier) listLosses(request *workload.Request, trace *client.Trace, li
 		if visit := &request.Visits[index]; lossTime <= limit && (discoverable == nil || discoverable[visit.Host]) {
 			losses = append(losses, Loss{
 				Kind: kind, Detail: v.describeLoss(request, trace, visit), Host: visit.Host, RequestStart: request.Start,
-				SpanTime: lossTime, IsReferenced: v.isReferenced(request, trace, visit),
+				SpanTime: lossTime, WasWritten: v.wasWritten(visit, lossTime), IsReferenced: v.isReferenced(request, trace, visit),
 			})
 		}
 	}

@@ -169,23 +169,31 @@ func (v *verifier) computeLossTimes(request *workload.Request) {
 	}
 }
 
-// listAbsentSpans yields the host and the time of each span of the latest request that is not stored.
+// listAbsentSpans yields the host and the time of each span of the latest request that was written and is not stored.
 func (v *verifier) listAbsentSpans(request *workload.Request) iter.Seq2[int, time.Duration] {
 	return func(yield func(int, time.Duration) bool) {
+		yieldIfWritten := func(visit *workload.Visit, spanTime time.Duration) bool {
+			return !v.wasWritten(visit, spanTime) || yield(int(visit.Host), spanTime)
+		}
 		for index := range request.Visits {
 			visit := &request.Visits[index]
 			for spanIndex, isStored := range v.getStoredFlags(visit) {
-				if !isStored && !yield(int(visit.Host), visit.GetSpanTime(int32(spanIndex))) {
+				if !isStored && !yieldIfWritten(visit, visit.GetSpanTime(int32(spanIndex))) {
 					return
 				}
 			}
 		}
 		for index, call := range request.Calls {
-			if call.HasSpan && !v.isStored[index] && !yield(int(request.Visits[call.Caller].Host), call.End) {
+			if call.HasSpan && !v.isStored[index] && !yieldIfWritten(&request.Visits[call.Caller], call.End) {
 				return
 			}
 		}
 	}
+}
+
+// wasWritten reports whether the process of visit still ran at spanTime.
+func (v *verifier) wasWritten(visit *workload.Visit, spanTime time.Duration) bool {
+	return spanTime < v.workload.Hosts[visit.Host].GetKillTime(visit.Start)
 }
 
 // hasLostSpan reports whether a span that the latest request wrote up to the time limit is not stored.

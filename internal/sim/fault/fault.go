@@ -40,7 +40,7 @@ func NeedsPartitions(s *scenario.Scenario) bool {
 
 // NeedsLocalCoordinators reports whether Run can inject the fault only into a cluster that has its own coordinators.
 func NeedsLocalCoordinators(fault scenario.Fault) bool {
-	return fault.Action == scenario.ActionPartition || !fault.TargetsAgents()
+	return fault.Action == scenario.ActionPartition || !fault.TargetsHosts()
 }
 
 // Run injects the faults of s into the nodes of cluster, and returns those that had a target once the last has ended.
@@ -70,11 +70,11 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, s *scenario.Scenari
 	return slices.DeleteFunc(records, func(record report.Fault) bool { return len(record.Nodes) == 0 }), errors.Join(failures...)
 }
 
-// ListPlannedAgentFaults returns the agent faults of s with their scheduled times.
+// ListPlannedAgentFaults returns the faults of agents and services in s with their scheduled times.
 func ListPlannedAgentFaults(s *scenario.Scenario) (records []report.Fault) {
 	hostNames := s.GetHostNames()
 	for _, fault := range s.PlanFaults() {
-		record := report.Fault{Action: fault.Action, Agent: true, StartS: fault.AtS, EndS: fault.AtS + fault.DurationS}
+		record := report.Fault{Action: fault.Action, Target: fault.Target, Agent: true, StartS: fault.AtS, EndS: fault.AtS + fault.DurationS}
 		switch fault.Action {
 		case scenario.ActionKill:
 			record.EndS = s.GetEndTime().Seconds()
@@ -91,6 +91,10 @@ func ListPlannedAgentFaults(s *scenario.Scenario) (records []report.Fault) {
 
 func (in *injector) runFault(ctx context.Context, fault scenario.Occurrence, record *report.Fault) error {
 	candidates := in.listCandidates(fault)
+	if fault.TargetsServices() {
+		recordServiceFault(fault.Fault, candidates, record)
+		return nil
+	}
 	snapshot := diskSnapshot{faultIndex: record.Occurrence}
 	if fault.Disk == scenario.DiskOld && sleepUntil(ctx, in.convertTime(fault.AtS/2)) {
 		defer snapshot.remove()
@@ -114,6 +118,16 @@ func (in *injector) runFault(ctx context.Context, fault scenario.Occurrence, rec
 		record.EndS = in.scenario.GetEndTime().Seconds()
 	}
 	return err
+}
+
+// recordServiceFault only describes the fault. The generator owns the service processes, and signals them at these times.
+func recordServiceFault(fault scenario.Fault, agents []*process, record *report.Fault) {
+	*record = report.Fault{
+		Occurrence: record.Occurrence, Action: fault.Action, Target: fault.Target, Agent: true, StartS: fault.AtS, EndS: fault.AtS + fault.DurationS,
+	}
+	for _, agent := range agents {
+		record.Nodes = append(record.Nodes, agent.node.Name)
+	}
 }
 
 // applyAction starts the fault and ends it after its duration, or at the end of the run.

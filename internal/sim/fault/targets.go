@@ -18,7 +18,7 @@ func (in *injector) listCandidates(fault scenario.Occurrence) (candidates []*pro
 			candidates = append(candidates, agent)
 		}
 	}
-	if !fault.TargetsAgents() {
+	if !fault.TargetsHosts() {
 		for _, index := range fault.ShuffleCandidates(len(in.coordinators)) {
 			candidates = append(candidates, in.coordinators[index])
 		}

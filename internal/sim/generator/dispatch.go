@@ -63,6 +63,7 @@ func (w *worker) dispatchRequest(request *workload.Request, outbox []workList) {
 			list := &outbox[w.owners[source.Host]]
 			list.triggers = append(list.triggers, trigger{
 				traceID: request.TraceID, phase: request.Stream.Phase, key: ledger.NewKey(request.Index, index), time: source.Time, host: source.Host,
+				killTime: w.workload.Hosts[source.Host].GetKillTime(request.Visits[source.Visit].Start),
 			})
 		}
 	}

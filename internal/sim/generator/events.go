@@ -3,9 +3,9 @@ package generator
 import (
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/sim/service"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 	"github.com/dalmora-pay/retrace/internal/system/prefetch"
-	"github.com/dalmora-pay/retrace/sdk"
 )
 
 // visitPrefetchDistance is how many allocations ahead a free visit is prefetched.
@@ -32,8 +32,9 @@ type event struct {
 type activeVisit struct {
 	plannedVisit
 
-	recording                 sdk.Visit // With the Go library.
-	endedSpanCount, callCount uint32    // With an exporter.
+	recorded service.Visit
+	// killTime is when the visit's process is killed. Its later events do not happen.
+	killTime time.Duration
 }
 
 // scheduleWork adds spans last, so that within a tick a visit's end follows its calls.
@@ -41,7 +42,8 @@ func (w *worker) scheduleWork(list *workList) {
 	w.listVisits = w.listVisits[:0]
 	for index := range list.visits {
 		active := w.allocateVisit(&list.visits[index])
-		if w.listVisits = append(w.listVisits, active); w.workload.Hosts[active.Host].Ingest.IsCounted() {
+		w.listVisits = append(w.listVisits, active)
+		if w.workload.Hosts[active.Host].Ingest.IsCounted() {
 			w.scheduleEvent(active.Start, event{visit: active, kind: eventStartVisit})
 		}
 	}
@@ -54,14 +56,14 @@ func (w *worker) scheduleWork(list *workList) {
 		}
 	}
 	for _, scheduled := range list.triggers {
-		if w.admitEvent(w.hosts[scheduled.host], scheduled.time) {
+		if w.admitEvent(w.hosts[scheduled.host], scheduled.time, scheduled.killTime) {
 			w.triggers.addItem(w.getTick(scheduled.time), scheduled)
 		}
 	}
 }
 
 func (w *worker) scheduleCall(caller *activeVisit, call *workload.Call) {
-	if call.IsRecorded && w.workload.Hosts[caller.Host].Ingest.IsCounted() {
+	if w.workload.RecordsCall(caller.Host, call) {
 		w.scheduleEvent(call.Start, event{visit: caller, call: *call, kind: eventStartCall})
 		if call.IsProxied && w.workload.NamesCallee(caller.Host, call) {
 			w.scheduleEvent(call.End, event{visit: caller, call: *call, kind: eventResponse})
@@ -73,26 +75,28 @@ func (w *worker) scheduleCall(caller *activeVisit, call *workload.Call) {
 }
 
 func (w *worker) scheduleEvent(eventTime time.Duration, scheduled event) {
-	if w.admitEvent(w.hosts[scheduled.visit.Host], eventTime) {
+	if w.admitEvent(w.hosts[scheduled.visit.Host], eventTime, scheduled.visit.killTime) {
 		w.events.addItem(w.getTick(eventTime), scheduled)
 	}
 }
 
-// admitEvent reports whether the host is running at eventTime, and delays its retirement until then.
-func (w *worker) admitEvent(host *host, eventTime time.Duration) bool {
+// admitEvent reports whether an event of a process with killTime happens, and delays the host's retirement until then.
+func (w *worker) admitEvent(host *host, eventTime, killTime time.Duration) bool {
 	host.idleTime = max(host.idleTime, eventTime)
-	return eventTime <= w.endTime && eventTime < host.CrashTime
+	return eventTime <= w.endTime && eventTime < killTime
 }
 
 func (w *worker) allocateVisit(visit *plannedVisit) *activeVisit {
-	last := len(w.freeVisits) - 1
-	if last < 0 {
-		return &activeVisit{plannedVisit: *visit}
+	var active *activeVisit
+	if last := len(w.freeVisits) - 1; last < 0 {
+		active = new(activeVisit)
+	} else {
+		prefetch.LoadValue(w.freeVisits[max(0, last-visitPrefetchDistance)])
+		active, w.freeVisits = w.freeVisits[last], w.freeVisits[:last]
 	}
-	prefetch.LoadValue(w.freeVisits[max(0, last-visitPrefetchDistance)])
-	active := w.freeVisits[last]
-	active.plannedVisit, w.freeVisits = *visit, w.freeVisits[:last]
-	active.endedSpanCount, active.callCount = 0, 0
+	active.plannedVisit = *visit
+	active.killTime = w.hosts[visit.Host].GetKillTime(visit.Start)
+	visit.describeVisit(&active.recorded)
 	return active
 }
 
@@ -104,13 +108,13 @@ func (w *worker) writeEvents(events []event) {
 		due := &events[index]
 		switch visit, host := due.visit, w.hosts[due.visit.Host]; due.kind {
 		case eventStartVisit:
-			host.ingest.startVisit(visit)
+			host.process.StartVisit(&visit.recorded)
 		case eventStartCall:
-			host.ingest.startCall(visit, &due.call)
+			host.process.RecordCall(&visit.recorded, w.describeStartedCall(visit, &due.call))
 		case eventResponse:
 			outbound := visit.describeCall(&due.call)
 			outbound.Callee = w.hostKeys[due.call.CalleeHost]
-			visit.recording.ReplaceCall(outbound)
+			host.process.ReplaceCall(&visit.recorded, outbound)
 		case eventCallSpan:
 			encoded, spanBytes := w.encoder.EncodeCallSpan(&visit.Visit, &due.call)
 			w.writeEncodedSpan(host, visit, encoded, spanBytes)
@@ -123,14 +127,16 @@ func (w *worker) writeEvents(events []event) {
 func (w *worker) writeSpan(host *host, visit *activeVisit, spanIndex int32) {
 	encoded, spanBytes := w.encoder.EncodeSpan(&visit.Visit, spanIndex)
 	if w.writeEncodedSpan(host, visit, encoded, spanBytes); spanIndex == visit.SpanCount-1 {
-		host.ingest.endVisit(visit)
+		host.process.EndVisit(&visit.recorded)
 		w.freeVisits = append(w.freeVisits, visit)
 	}
 }
 
 func (w *worker) writeEncodedSpan(host *host, visit *activeVisit, encoded []byte, spanBytes int) {
-	host.ingest.writeSpan(visit, encoded)
+	host.process.WriteSpan(&visit.recorded, encoded)
 	host.creditBytes -= float64(spanBytes)
-	w.tickSpanCount++
+	if host.child == nil { // A child reports when it has written its spans.
+		w.tickSpanCount++
+	}
 	w.traffic.SpanBytes += int64(spanBytes)
 }

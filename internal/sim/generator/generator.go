@@ -9,6 +9,7 @@ package generator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -41,6 +42,8 @@ type Options struct {
 	WorkerCount int
 	// ClusterID selects the key of the breadcrumbs that plug-in hosts receive.
 	ClusterID string
+	// ServiceCommand is the command line of a process that calls service.ServeParent. Faults of services require it.
+	ServiceCommand []string
 	// Shares holds the part of each stream that visits the hosts of the generator.
 	Shares []*workload.Share
 	// OnAnswer, if set, gets each answer with a delay that the ledger has not rounded. Calls are concurrent.
@@ -53,6 +56,7 @@ type Generator struct {
 	options        Options
 	answers        *ledger.Ledger
 	log            *hostlog.Log
+	logger         *slog.Logger
 	hosts          []*host // By host index; nil on other machines.
 	local          []*host
 	hostKeys       []sdk.HostKey
@@ -61,20 +65,25 @@ type Generator struct {
 	owners         []int  // By host index: the index of its worker.
 	lookaheadTicks int
 
-	clock              *clock.Clock
+	clock              atomic.Pointer[clock.Clock]
 	startTime, endTime time.Duration
 	hasEnded           atomic.Bool
 	barrier            *tickBarrier
 	stopping           sync.WaitGroup
 
 	submittedCount, acceptedCount, refusedCount atomic.Int64
+	droppedCount                                atomic.Int64
+
+	resultMutex sync.Mutex // Guards the remaining fields.
+	childSpans  report.Lateness
+	failures    []error
 }
 
 // Connect returns a generator once it is connected to all agents. It records the answers to triggers in answers, and
 // the delivery of spans in log.
 func Connect(ctx context.Context, w *workload.Workload, agents []Agent, answers *ledger.Ledger, log *hostlog.Log, options Options, logger *slog.Logger) (*Generator, error) {
 	g := &Generator{
-		workload: w, options: options, answers: answers, log: log, hosts: make([]*host, len(w.HostNames)),
+		workload: w, options: options, answers: answers, log: log, logger: logger, hosts: make([]*host, len(w.HostNames)),
 		startTime: scenario.ToDuration(-w.Scenario.WarmupS), endTime: w.Scenario.GetEndTime(),
 	}
 	for _, name := range w.HostNames {
@@ -84,7 +93,7 @@ func Connect(ctx context.Context, w *workload.Workload, agents []Agent, answers 
 	defer cancel()
 	for _, agent := range agents {
 		name := w.HostNames[agent.Host]
-		if err := g.connectHost(ctx, agent, logger.With("host", name)); err != nil {
+		if err := g.connectHost(ctx, agent); err != nil {
 			g.Close()
 			return nil, fmt.Errorf("connect to the agent of %s: %w", name, err)
 		}
@@ -94,9 +103,9 @@ func Connect(ctx context.Context, w *workload.Workload, agents []Agent, answers 
 }
 
 // Run writes traffic from the start of the warmup to the end of the drain, or until ctx ends. A trigger that has no
-// answer by then stays unanswered in the ledger.
-func (g *Generator) Run(ctx context.Context, runClock *clock.Clock) report.Traffic {
-	g.clock = runClock
+// answer by then stays unanswered in the ledger. It is an error if a service process failed.
+func (g *Generator) Run(ctx context.Context, runClock *clock.Clock) (report.Traffic, error) {
+	g.clock.Store(runClock)
 	var running sync.WaitGroup
 	for _, w := range g.workers {
 		running.Go(func() { w.runTicks(ctx) })
@@ -109,9 +118,19 @@ func (g *Generator) Run(ctx context.Context, runClock *clock.Clock) report.Traff
 		traffic.Merge(&w.traffic)
 	}
 	for _, h := range g.local {
-		traffic.DroppedRecordCount += h.ingest.finishRun()
+		h.finishRun()
 	}
-	return traffic
+	g.resultMutex.Lock()
+	defer g.resultMutex.Unlock()
+	traffic.Spans.Merge(&g.childSpans)
+	traffic.DroppedRecordCount = g.droppedCount.Load()
+	return traffic, errors.Join(g.failures...)
+}
+
+func (g *Generator) addFailure(err error) {
+	g.resultMutex.Lock()
+	defer g.resultMutex.Unlock()
+	g.failures = append(g.failures, err)
 }
 
 func (g *Generator) createWorkers() {
@@ -141,7 +160,7 @@ func (g *Generator) getTickTime(tick int) time.Duration {
 	return g.startTime + time.Duration(tick)*g.options.Tick
 }
 
-func (g *Generator) getTime() time.Duration { return g.clock.GetTime() }
+func (g *Generator) getTime() time.Duration { return g.clock.Load().GetTime() }
 
 // WaitForRetirement returns true once the service of a retired host on this machine has ended, or false if ctx ends.
 func (g *Generator) WaitForRetirement(ctx context.Context, host int) bool {
@@ -169,7 +188,7 @@ func (g *Generator) GetProgress(now time.Duration) Progress {
 // Close disconnects from the agents. It must not be called during Run.
 func (g *Generator) Close() {
 	for _, h := range g.local {
-		g.stopping.Go(func() { h.stopService(0) })
+		g.stopping.Go(func() { g.stopService(h, 0) })
 	}
 	g.stopping.Wait()
 }

@@ -2,26 +2,31 @@ package generator
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"time"
 
-	"go.opentelemetry.io/otel/sdk/resource"
-
-	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
-	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/service"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
-	"github.com/dalmora-pay/retrace/sdk"
 )
 
-// host is the simulated service process of one host. In every ingest mode it submits triggers through the Go library.
+const pluginExportInterval = 200 * time.Millisecond
+
+// host is the state of one host's service, across the lives of its process.
 type host struct {
 	workload.Host
-	index    int
-	provider *sdk.Provider
-	ingest   ingestPath
-	exporter *exporter // Nil with the Go library.
+	index int
+	agent Agent
+
+	// process is nil during an outage. child is the same process if the service has faults, and otherwise nil.
+	process  service.Process
+	child    *service.Child
+	observer *observer // Of the latest process.
+	// successor delivers the process that follows the current outage.
+	successor chan successor
+	// outageIndex and pauseIndex count the faults that have ended.
+	outageIndex, pauseIndex int
+	isPaused                bool
 
 	background          workload.Background
 	backgroundBytesPerS float64
@@ -34,51 +39,79 @@ type host struct {
 	stopped  chan struct{}
 }
 
-func (g *Generator) connectHost(ctx context.Context, agent Agent, logger *slog.Logger) (err error) {
+func (g *Generator) connectHost(ctx context.Context, agent Agent) error {
 	h := &host{
-		Host: g.workload.Hosts[agent.Host], index: agent.Host, stopped: make(chan struct{}),
-		provider: sdk.NewProvider(sdk.WithSocketPath(agent.SocketPath), sdk.WithResource(resource.Empty()),
-			sdk.WithServiceName(g.workload.GetServiceName(agent.Host)), sdk.WithConcurrency(1),
-			sdk.WithErrorHandler(func(err error) { logger.Debug("library error", "error", err) })),
+		Host: g.workload.Hosts[agent.Host], index: agent.Host, agent: agent, stopped: make(chan struct{}),
 		background:          g.workload.NewBackground(agent.Host),
 		backgroundBytesPerS: g.workload.GetBackgroundRate(agent.Host),
-		nextBackgroundTime:  g.getFirstTimerTime(agent.Host, backgroundInterval),
+		nextBackgroundTime:  g.startTime + g.getTimerOffset(agent.Host, backgroundInterval),
 	}
-	g.hosts[agent.Host], g.local = h, append(g.local, h)
-	switch h.Ingest {
-	case scenario.IngestLibrary:
-		h.ingest = &libraryIngest{provider: h.provider, generator: g, host: agent.Host, latestTick: g.startTime - g.options.Tick}
-	case scenario.IngestOTLP:
-		h.exporter, err = g.newExporter(agent, scenario.ToDuration(g.workload.Scenario.ExportDelayMS/1000), nil, logger)
-		h.ingest = stockIngest{h.exporter}
-	case scenario.IngestPlugin:
-		records := counted.NewEncoder(breadcrumb.NewKey(g.options.ClusterID))
-		h.exporter, err = g.newExporter(agent, pluginExportInterval, records, logger)
-		h.ingest = pluginIngest{h.exporter}
+	h.observer = g.newObserver(h, g.startTime)
+	if h.HasServiceFaults() {
+		child, err := service.StartChild(g.options.ServiceCommand, g.describeService(h, g.startTime), h.observer)
+		if err != nil {
+			return err
+		}
+		h.connectChild(child)
+	} else {
+		local, err := service.NewLocal(g.describeService(h, g.startTime), h.observer, g.logger.With("host", g.workload.HostNames[h.index]))
+		if err != nil {
+			return err
+		}
+		h.process = local
 	}
-	if err != nil {
-		return err
-	}
-	return h.provider.WaitUntilConnected(ctx)
+	g.hosts[agent.Host] = h
+	g.local = append(g.local, h)
+	return h.process.WaitUntilConnected(ctx)
 }
 
-// getFirstTimerTime starts each host's periodic work at its own fraction of period, as on unsynchronized real hosts.
-func (g *Generator) getFirstTimerTime(host int, period time.Duration) time.Duration {
-	return g.startTime + period*time.Duration(host+1)/time.Duration(len(g.hosts))
+func (g *Generator) describeService(h *host, firstTick time.Duration) service.Options {
+	interval := pluginExportInterval
+	if h.Ingest == scenario.IngestOTLP {
+		interval = scenario.ToDuration(g.workload.Scenario.ExportDelayMS / 1000)
+	}
+	options := service.Options{
+		Name: g.workload.GetServiceName(h.index), Ingest: h.Ingest, SocketPath: h.agent.SocketPath, GRPCAddress: h.agent.GRPCAddress,
+		ClusterID: g.options.ClusterID, Tick: g.options.Tick, FirstTick: firstTick, ExportInterval: interval, FirstExport: firstTick,
+	}
+	// A plug-in exports as soon as it starts. At the start of a run, the services count as running already.
+	if firstTick == g.startTime {
+		options.FirstExport += g.getTimerOffset(h.index, interval)
+	}
+	return options
+}
+
+// getTimerOffset starts each host's periodic work at its own fraction of period, as on unsynchronized real hosts. The
+// fraction is not proportional to the host index, which would make all hosts of a service act together.
+func (g *Generator) getTimerOffset(host int, period time.Duration) time.Duration {
+	const multiplier = 0x9e3779b9 // Fibonacci hashing.
+	return time.Duration(float64(period) * float64(uint32(host+1)*multiplier) / (1 << 32))
 }
 
 // getStopTime returns the time after which the service has no work. It is final from RemovalTime on.
-func (h *host) getStopTime() time.Duration { return min(h.CrashTime, max(h.RemovalTime, h.idleTime)) }
+func (h *host) getStopTime() time.Duration {
+	stopTime := max(h.RemovalTime, h.idleTime)
+	if h.isPaused {
+		stopTime = max(stopTime, h.Pauses[h.pauseIndex].End)
+	}
+	return min(h.CrashTime, stopTime)
+}
 
-// stopService delivers the remaining records and triggers for at most timeout, and disconnects.
-func (h *host) stopService(timeout time.Duration) {
+// stopService delivers the remaining records and triggers for at most timeout, and ends the process.
+func (g *Generator) stopService(h *host, timeout time.Duration) {
 	h.stopOnce.Do(func() {
-		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		defer cancel()
-		if h.exporter != nil {
-			h.exporter.shutDown(ctx)
+		defer close(h.stopped)
+		process := h.process
+		if h.successor != nil {
+			if next := <-h.successor; next.child != nil {
+				process, timeout = next.child, 0
+			}
 		}
-		_ = h.provider.Shutdown(ctx) // The checker finds the records and triggers that the agent did not take.
-		close(h.stopped)
+		if process == nil {
+			return
+		}
+		if err := process.Stop(timeout); err != nil {
+			g.addFailure(err)
+		}
 	})
 }

@@ -31,7 +31,11 @@ type records struct {
 
 // Batch holds spans that did not reach the agent when they were written: an export request, or a backlog or a dropped
 // record of the Go library. They belong to the ticks after StartTime and up to EndTime.
-type Batch struct{ StartTime, EndTime, DeliveryTime time.Duration }
+type Batch struct {
+	StartTime, EndTime time.Duration
+	// ExportTime is when the batch left its service, and DeliveryTime when the agent was known to have it.
+	ExportTime, DeliveryTime time.Duration
+}
 
 // HistorySample is one reading of an agent's status.
 type HistorySample struct {
@@ -59,18 +63,17 @@ func (l *Log) AddTick(writeTime time.Duration) {
 func (l *Log) AddBatch(host int, startTime, endTime time.Duration) *Batch {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	added := &Batch{startTime, endTime, workload.Never}
+	added := &Batch{StartTime: startTime, EndTime: endTime, ExportTime: workload.Never, DeliveryTime: workload.Never}
 	l.records.Batches[host] = append(l.records.Batches[host], added)
 	return added
 }
 
-// MarkDelivered records that the agent had every span of batches at deliveryTime.
-func (l *Log) MarkDelivered(deliveryTime time.Duration, batches ...*Batch) {
+// MarkDelivered records that batch left its service at exportTime, and that the agent had every span of it at deliveryTime.
+func (l *Log) MarkDelivered(batch *Batch, exportTime, deliveryTime time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, batch := range batches {
-		batch.DeliveryTime = roundUp(deliveryTime)
-	}
+	batch.ExportTime = roundUp(exportTime)
+	batch.DeliveryTime = roundUp(deliveryTime)
 }
 
 // AddHistory must be called in the order of the samples' times.
@@ -104,15 +107,26 @@ func (l *Log) GetWriteTime(eventTime time.Duration) time.Duration {
 // GetDeliveryTime returns the time at which a span of spanTime was in the queue that the Go library shares with the
 // agent, or was acknowledged by the agent. It is workload.Never for a span that may have been dropped.
 func (l *Log) GetDeliveryTime(host int, spanTime time.Duration) time.Duration {
-	deliveryTime := l.GetWriteTime(spanTime)
+	return l.findLatestTime(host, spanTime, func(batch *Batch) time.Duration { return batch.DeliveryTime })
+}
+
+// GetExportTime returns the time at which a span of spanTime left its service. Unlike GetDeliveryTime, an agent cannot
+// delay it by a late acknowledgment. It is workload.Never for a span that may have been dropped.
+func (l *Log) GetExportTime(host int, spanTime time.Duration) time.Duration {
+	return l.findLatestTime(host, spanTime, func(batch *Batch) time.Duration { return batch.ExportTime })
+}
+
+// findLatestTime returns the maximum of the span's write time and of getTime for each batch that may hold the span.
+func (l *Log) findLatestTime(host int, spanTime time.Duration, getTime func(*Batch) time.Duration) time.Duration {
+	latest := l.GetWriteTime(spanTime)
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	batches, tickTime := l.records.Batches[host], l.getTickTime(l.getTick(spanTime))
 	index, _ := slices.BinarySearchFunc(batches, tickTime, func(batch *Batch, target time.Duration) int { return cmp.Compare(batch.EndTime, target) })
 	for ; index < len(batches) && batches[index].StartTime < tickTime; index++ {
-		deliveryTime = max(deliveryTime, batches[index].DeliveryTime)
+		latest = max(latest, getTime(batches[index]))
 	}
-	return deliveryTime
+	return latest
 }
 
 // listSamplesFrom returns the samples from the last one before start, or all of them if none is before it.

@@ -34,6 +34,9 @@ func (f *Fault) IsFailure() bool {
 	return f.Action != scenario.ActionUpgrade && f.Action != scenario.ActionRetire
 }
 
+// TargetsServices reports whether the fault hit the service processes of its hosts, whose agents kept running.
+func (f *Fault) TargetsServices() bool { return f.Target == scenario.TargetRandomService }
+
 // Lateness compares the times of submissions with their schedule.
 type Lateness struct {
 	Count     int64   `json:"count"`

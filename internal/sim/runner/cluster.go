@@ -63,7 +63,7 @@ func (r *run) startCluster(ctx context.Context) (*localcluster.Cluster, error) {
 		return nil, err
 	}
 	options := localcluster.Options{
-		Binary: binary, DataDirectory: r.dataDirectory, BufferBytes: r.scenario.Fleet.BufferBytes,
+		Binary: binary, DataDirectory: r.dataDirectory, BufferBytesByHost: map[string]int64{},
 		Shards: r.options.ShardCount, CoordinatorAddresses: r.options.CoordinatorAddresses,
 		Partitionable: fault.NeedsPartitions(r.scenario), CredentialsDirectory: r.options.CredentialsDirectory,
 		AgentFlags: r.options.AgentFlags, CoordinatorFlags: r.options.CoordinatorFlags,
@@ -78,6 +78,7 @@ func (r *run) startCluster(ctx context.Context) (*localcluster.Cluster, error) {
 	}
 	for _, host := range r.hosts {
 		options.HostNames = append(options.HostNames, r.workload.HostNames[host])
+		options.BufferBytesByHost[r.workload.HostNames[host]] = r.scenario.Fleet.GetBufferBytes(host)
 	}
 	r.progress.printLine("starting %d agents and %d coordinators in %s", len(r.hosts), options.Coordinators, r.dataDirectory)
 	return localcluster.Start(ctx, options)
@@ -178,7 +179,7 @@ func (r *run) reportCrashes() {
 	for _, node := range slices.Concat(r.cluster.Coordinators, r.cluster.Agents) {
 		wasKilled := slices.ContainsFunc(r.result.Faults, func(injected report.Fault) bool {
 			isPermanent := injected.Action == scenario.ActionCrash || injected.Action == scenario.ActionRetire || injected.EndS >= r.scenario.GetEndTime().Seconds()
-			return isPermanent && slices.Contains(injected.Nodes, node.Name)
+			return isPermanent && !injected.TargetsServices() && slices.Contains(injected.Nodes, node.Name)
 		})
 		if !node.IsRunning() && !wasKilled {
 			if len(r.result.Errors) == 0 {

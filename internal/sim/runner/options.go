@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -74,6 +75,12 @@ type Options struct {
 }
 
 func (o *Options) hasExternalCoordinators() bool { return len(o.CoordinatorAddresses) > 0 }
+
+// buildServiceCommand returns the command line on which this executable, if it is retrace-sim, is a simulated service.
+func (o *Options) buildServiceCommand() ([]string, error) {
+	executable, err := os.Executable()
+	return []string{executable, "service", fmt.Sprintf("--keep-priority=%t", o.KeepPriority)}, err
+}
 
 // applyExternalDefaults derives the API URLs and the token of external coordinators from the other options.
 func (o *Options) applyExternalDefaults() error {

@@ -133,6 +133,9 @@ func (r *run) loadScenario() (err error) {
 	machine := r.options.Machine
 	r.workload = workload.New(r.scenario)
 	r.hosts = machine.ListHosts(r.scenario.Fleet.Hosts)
+	if r.options.Generator.ServiceCommand, err = r.options.buildServiceCommand(); err != nil {
+		return err
+	}
 	r.options.Generator.ApplyDefaults(r.workload, r.hosts)
 	r.answers, r.hostLog = ledger.New(r.workload.TriggeredCount), r.newHostLog()
 	r.result = report.Result{Run: report.RunIdentity{Scenario: *r.scenario, MachineCount: machine.Count}, MachineIndexes: []int{machine.Index}}
@@ -226,7 +229,7 @@ func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator,
 	}
 	resources := &r.result.Resources
 	var running sync.WaitGroup
-	running.Go(func() { r.result.Traffic = traffic.Run(ctx, r.clock) })
+	running.Go(func() { r.writeTraffic(ctx, traffic) })
 	running.Go(func() { resources.CPUSeconds, resources.PeakCores = r.measureCPU(ctx) })
 	running.Go(func() { r.sampleAgents(ctx) })
 	running.Go(func() { resources.CoordinatorPeakRSSBytes = r.sampleExternalMemory(ctx) })
@@ -251,6 +254,13 @@ func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator,
 	resources.CoordinatorPeakRSSBytes = max(resources.CoordinatorPeakRSSBytes, localcluster.GetUsage(r.cluster.Coordinators...).PeakRSSBytes)
 	resources.FinalPinCount = r.countPins(ctx)
 	return polled
+}
+
+func (r *run) writeTraffic(ctx context.Context, traffic *generator.Generator) {
+	var err error
+	if r.result.Traffic, err = traffic.Run(ctx, r.clock); err != nil {
+		r.addError("run the services: %v", err)
+	}
 }
 
 func (r *run) injectFaults(ctx context.Context, services fault.Services) {

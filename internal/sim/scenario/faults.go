@@ -26,6 +26,7 @@ const (
 	TargetCoordinator         = "coordinator"
 	TargetHotAgent            = "hot_agent"
 	TargetRandomAgent         = "random_agent"
+	TargetRandomService       = "random_service"
 	TargetStorageNode         = "storage_node"
 )
 
@@ -43,6 +44,8 @@ const (
 	maxOccurrences = 10000
 	// upgradeSeconds is the time for which an upgrade counts as an active fault when targets are chosen.
 	upgradeSeconds = 0.5
+	// minServiceFaultSeconds exceeds the longest tick of the generator, which starts and ends these faults at ticks.
+	minServiceFaultSeconds = 0.1
 )
 
 // Fault describes one injected failure.
@@ -61,6 +64,12 @@ type Fault struct {
 func (f *Fault) TargetsAgents() bool {
 	return f.Target == TargetHotAgent || f.Target == TargetRandomAgent
 }
+
+// TargetsServices reports whether the fault selects service processes.
+func (f *Fault) TargetsServices() bool { return f.Target == TargetRandomService }
+
+// TargetsHosts reports whether the fault selects processes of hosts, and not coordinators.
+func (f *Fault) TargetsHosts() bool { return f.TargetsAgents() || f.TargetsServices() }
 
 // RemovesHost reports whether the services of the fault's hosts end.
 func (f *Fault) RemovesHost() bool { return f.Action == ActionRetire || f.Action == ActionCrash }
@@ -85,7 +94,7 @@ func (s *Scenario) readFault(m *mapping) Fault {
 		AtS:       m.readNumber("at_s", 0, 0, s.DurationS),
 		EveryS:    m.readNumber("every_s", 0, 0, maxSeconds),
 		Action:    m.readChoice("action", ActionKill, ActionRestart, ActionPause, ActionSlow, ActionPartition, ActionUpgrade, ActionRetire, ActionCrash),
-		Target:    m.readChoice("target", append(coordinatorTargets, TargetHotAgent, TargetRandomAgent, TargetStorageNode)...),
+		Target:    m.readChoice("target", append(coordinatorTargets, TargetHotAgent, TargetRandomAgent, TargetRandomService, TargetStorageNode)...),
 		Shard:     m.readIntegerOrAll("shard", 0),
 		Count:     m.readIntegerOrAll("count", 1),
 		DurationS: m.readNumber("duration_s", 5, 0, maxSeconds),
@@ -100,16 +109,31 @@ func (s *Scenario) readFault(m *mapping) Fault {
 	if (fault.Action == ActionUpgrade || fault.RemovesHost()) && !fault.TargetsAgents() {
 		m.reportf("action", "%s applies only to agents, not to %s", fault.Action, fault.Target)
 	}
+	if fault.TargetsServices() {
+		checkServiceFault(m, &fault, hasDisk)
+	}
 	if len(*m.problems) == 0 && fault.EveryS > 0 && s.DurationS-fault.AtS > maxOccurrences*fault.EveryS {
 		m.reportf("every_s", "%v repeats the fault over %d times", fault.EveryS, maxOccurrences)
 	}
 	return fault
 }
 
+func checkServiceFault(m *mapping, fault *Fault, hasDisk bool) {
+	if fault.Action != ActionRestart && fault.Action != ActionPause {
+		m.reportf("action", "expected restart or pause for %s, found %s", fault.Target, fault.Action)
+	}
+	if fault.DurationS < minServiceFaultSeconds {
+		m.reportf("duration_s", "expected at least %v for %s, found %v", minServiceFaultSeconds, fault.Target, fault.DurationS)
+	}
+	if hasDisk {
+		m.reportf("disk", "does not apply to %s", fault.Target)
+	}
+}
+
 // Occurrence is one repetition of a fault. AtS is its own time.
 type Occurrence struct {
 	Fault
-	// Hosts are the host indexes of a fault that targets agents.
+	// Hosts are the host indexes of a fault that targets agents or services.
 	Hosts []int
 
 	seed, stream uint64
@@ -121,7 +145,7 @@ func (o *Occurrence) ShuffleCandidates(count int) []int {
 	return rand.New(rand.NewPCG(o.seed, o.stream)).Perm(count)
 }
 
-// PlanFaults returns every occurrence of every fault, in time order. Agent targets depend only on the scenario, so all
+// PlanFaults returns every occurrence of every fault, in time order. Host targets depend only on the scenario, so all
 // machines of a run agree on them. Coordinator targets depend on the roles at that time, and are left open.
 func (s *Scenario) PlanFaults() (occurrences []Occurrence) {
 	for index, fault := range s.Faults {
@@ -133,38 +157,11 @@ func (s *Scenario) PlanFaults() (occurrences []Occurrence) {
 		}
 	}
 	slices.SortStableFunc(occurrences, func(a, b Occurrence) int { return cmp.Compare(a.AtS, b.AtS) })
-	planner := hostPlanner{fleet: &s.Fleet, faultEndS: make([]float64, s.Fleet.Hosts), removedCounts: make([]int, s.Fleet.Services)}
+	planner := newHostPlanner(s)
 	for index := range occurrences {
-		if occurrences[index].TargetsAgents() {
+		if occurrences[index].TargetsHosts() {
 			planner.chooseHosts(&occurrences[index])
 		}
 	}
 	return occurrences
-}
-
-// hostPlanner chooses the hosts of occurrences, which it must receive in time order.
-type hostPlanner struct {
-	fleet         *Fleet
-	faultEndS     []float64 // By host.
-	removedCounts []int     // By service.
-}
-
-func (p *hostPlanner) chooseHosts(occurrence *Occurrence) {
-	firstHost, hostCount := 0, p.fleet.HotHosts
-	if occurrence.Target == TargetRandomAgent {
-		firstHost, hostCount = p.fleet.HotHosts, p.fleet.Hosts-p.fleet.HotHosts
-	}
-	for _, offset := range occurrence.ShuffleCandidates(hostCount) {
-		host := firstHost + offset
-		if len(occurrence.Hosts) == occurrence.Count || p.faultEndS[host] > occurrence.AtS {
-			continue
-		}
-		if service := p.fleet.GetService(host); occurrence.RemovesHost() {
-			if p.removedCounts[service] == p.fleet.CountHosts(service)-1 {
-				continue
-			}
-			p.removedCounts[service]++
-		}
-		occurrence.Hosts, p.faultEndS[host] = append(occurrence.Hosts, host), occurrence.getEndS()
-	}
 }

@@ -14,6 +14,7 @@ const (
 	IngestLibrary Ingest = iota
 	IngestOTLP
 	IngestPlugin
+	IngestQueuePlugin
 )
 
 const (
@@ -23,13 +24,16 @@ const (
 	ingestStream = math.MaxUint64 - 1
 )
 
-var ingestNames = [...]string{"library", "otlp", "plugin"}
+var ingestNames = [...]string{"library", "otlp", "plugin", "queue_plugin"}
 
 // String returns the name of the mode in a scenario file.
 func (ingest Ingest) String() string { return ingestNames[ingest] }
 
 // IsCounted reports whether the mode records visits and calls, and sends and reads breadcrumbs.
 func (ingest Ingest) IsCounted() bool { return ingest != IngestOTLP }
+
+// UsesQueue reports whether the mode writes to the shared-memory queue. The other modes export over OTLP.
+func (ingest Ingest) UsesQueue() bool { return ingest == IngestLibrary || ingest == IngestQueuePlugin }
 
 // IngestShares has the share of the services of each Ingest. The sum is 1.
 type IngestShares [len(ingestNames)]float64

@@ -86,12 +86,14 @@ func readScenario(m *mapping) Scenario {
 func readFleet(m *mapping) Fleet {
 	m.requireFields("hosts")
 	hosts := m.readInteger("hosts", 1, 1, maxHosts)
+	bufferBytes := m.readInteger("buffer_bytes", 1e9, 1, maxBufferBytes)
 	return Fleet{
-		Hosts:       hosts,
-		Services:    m.readInteger("services", hosts, 1, hosts),
-		BufferBytes: int64(m.readInteger("buffer_bytes", 1e9, 1, maxBufferBytes)),
-		Skew:        m.readNumber("skew", 0, 0, maxExponent),
-		HotHosts:    m.readInteger("hot_hosts", 1, 0, hosts),
+		Hosts:          hosts,
+		Services:       m.readInteger("services", hosts, 1, hosts),
+		BufferBytes:    int64(bufferBytes),
+		HotBufferBytes: int64(m.readInteger("hot_buffer_bytes", bufferBytes, 1, maxBufferBytes)),
+		Skew:           m.readNumber("skew", 0, 0, maxExponent),
+		HotHosts:       m.readInteger("hot_hosts", 1, 0, hosts),
 	}
 }
 

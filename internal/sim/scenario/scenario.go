@@ -41,11 +41,12 @@ type Scenario struct {
 
 // Fleet describes the hosts.
 type Fleet struct {
-	Hosts       int
-	Services    int
-	BufferBytes int64
-	Skew        float64
-	HotHosts    int
+	Hosts          int
+	Services       int
+	BufferBytes    int64
+	HotBufferBytes int64
+	Skew           float64
+	HotHosts       int
 }
 
 // Background describes the single-visit requests that make each buffer wrap.
@@ -138,6 +139,14 @@ func (s *Scenario) GetEndTime() time.Duration { return ToDuration(s.DurationS + 
 
 // GetService returns the index of the service that hostIndex runs.
 func (f *Fleet) GetService(hostIndex int) int { return hostIndex * f.Services / f.Hosts }
+
+// GetBufferBytes returns the size of a host's buffer.
+func (f *Fleet) GetBufferBytes(hostIndex int) int64 {
+	if hostIndex < f.HotHosts {
+		return f.HotBufferBytes
+	}
+	return f.BufferBytes
+}
 
 // GetFirstHost returns the lowest host index of a service. For service f.Services it returns f.Hosts.
 func (f *Fleet) GetFirstHost(service int) int { return (service*f.Hosts + f.Services - 1) / f.Services }

@@ -21,7 +21,7 @@ func TestParseAppliesDefaultsAfterOverrides(t *testing.T) {
 	constant := func(value float64) Distribution { return Distribution{Low: value, High: value} }
 	expected := &Scenario{
 		Seed: 1, WarmupS: 20, DurationS: 30, DrainS: 20, Payload: PayloadRandom, Ingest: IngestShares{IngestLibrary: 1}, ExportDelayMS: 200,
-		Fleet:      Fleet{Hosts: 6, Services: 6, BufferBytes: 1e9, HotHosts: 1},
+		Fleet:      Fleet{Hosts: 6, Services: 6, BufferBytes: 1e9, HotBufferBytes: 1e9, HotHosts: 1},
 		Background: Background{WrapS: 7, HotWrapS: 7, SpansPerVisit: constant(12), SpanBytes: constant(426)},
 		Classes: []Class{{
 			Name: "a", Hosts: constant(1), Depth: constant(4), FanOut: constant(2), SpansPerVisit: constant(12),
@@ -74,8 +74,10 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		"faults.0.every_s=0.0001":           "faults.0.every_s: 0.0001 repeats the fault over 10000 times",
 		"seed":                              "expected PATH=VALUE",
 
-		"faults.0={at_s: 1, action: retire, target: coordinator}":               "retire applies only to agents",
-		"classes.0={name: a, async_probability: 0.6, timeout_probability: 0.5}": "exceeds 1 - async_probability",
+		"faults.0={at_s: 1, action: slow, target: random_service}":                 "expected restart or pause for random_service",
+		"faults.0={at_s: 1, action: pause, target: random_service, duration_s: 0}": "expected at least 0.1",
+		"faults.0={at_s: 1, action: retire, target: coordinator}":                  "retire applies only to agents",
+		"classes.0={name: a, async_probability: 0.6, timeout_probability: 0.5}":    "exceeds 1 - async_probability",
 	} {
 		if _, actual := Parse([]byte(minimalScenario), []string{override}); actual == nil || !strings.Contains(actual.Error(), expected) {
 			t.Errorf("%s: expected an error with %q, actual %v", override, expected, actual)
@@ -135,6 +137,24 @@ func TestPlanKeepsOneHostOfEachServiceAndSkipsActiveFaults(t *testing.T) {
 	require.Equal(t, map[string][]int{ActionRetire: {1, 1, 1, 1, 0, 0, 0, 0, 0}, ActionPause: {1, 0, 1, 0}}, hostCounts)
 	require.Subset(t, retired, []int{1, 2})
 	require.NotContains(t, retired, 0)
+}
+
+func TestServiceFaultsAvoidHotAndStockHostsAndKeepOneReplica(t *testing.T) {
+	s, err := Parse([]byte(minimalScenario), []string{"fleet={hosts: 12, services: 4}", "ingest={queue_plugin: 0.75, otlp: 0.25}", `faults=[
+		{at_s: 1, action: restart, target: random_service, count: all, duration_s: 2},
+		{at_s: 2, action: pause, target: random_service, count: all},
+		{at_s: 2, action: upgrade, target: random_agent, count: all}]`})
+	require.NoError(t, err)
+	var expected []int
+	for host := 1; host < s.Fleet.Hosts; host++ {
+		if s.GetServiceIngests()[s.Fleet.GetService(host)] == IngestQueuePlugin {
+			expected = append(expected, host)
+		}
+	}
+	plan := s.PlanFaults()
+	require.Len(t, plan[0].Hosts, 6, "two of the three hosts of each service")
+	require.ElementsMatch(t, expected, slices.Concat(plan[0].Hosts, plan[1].Hosts))
+	require.Len(t, plan[2].Hosts, 11, "the fault of a service does not exempt its agent")
 }
 
 func FuzzParse(f *testing.F) {

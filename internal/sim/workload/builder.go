@@ -54,14 +54,14 @@ func (b *Builder) drawHosts(arrival Arrival) {
 	for index := range min(b.random.drawCount(b.class.hostCounts), b.workload.countHosts(arrival.Start)) {
 		var host int
 		if index == 0 && b.isSourceHot {
-			host = b.replaceRemovedHost(b.random.drawIndex(fleet.HotHosts))
+			host = b.replaceUnavailableHost(b.random.drawIndex(fleet.HotHosts))
 		} else {
 			host = b.drawUnusedHost()
 		}
 		b.usedIn[host] = b.generation
 		retryHost := noRetry
 		if b.random.drawBernoulli(b.class.RetryProbability) {
-			retryHost = b.drawReplica(host)
+			retryHost = b.drawReplica(host, arrival.Start)
 		}
 		b.draws = append(b.draws, hostDraw{int32(host), int32(retryHost)})
 	}
@@ -82,7 +82,7 @@ func (b *Builder) finishRequest(arrival Arrival) *Request {
 	b.drawExternalCalls()
 	for index := range request.Sources {
 		source := &request.Sources[index]
-		visit := &request.Visits[source.visit]
+		visit := &request.Visits[source.Visit]
 		source.Host, source.Time = int(visit.Host), visit.End+b.random.drawDuration(&phase.DelayMS)
 	}
 	return request
@@ -142,7 +142,7 @@ func (b *Builder) chooseSources(phase *scenario.Phase) {
 		if index > 0 {
 			chosen = index + b.random.drawIndex(visitCount-index)
 		}
-		b.request.Sources = append(b.request.Sources, Source{visit: b.candidates[chosen]})
+		b.request.Sources = append(b.request.Sources, Source{Visit: b.candidates[chosen]})
 		b.candidates[chosen] = b.candidates[index]
 	}
 }
@@ -151,7 +151,7 @@ func (b *Builder) chooseSources(phase *scenario.Phase) {
 func (b *Builder) assignHosts() {
 	if b.isSourceHot {
 		hot := b.draws[0]
-		b.draws = slices.Insert(slices.Delete(b.draws, 0, 1), b.request.Sources[0].visit, hot)
+		b.draws = slices.Insert(slices.Delete(b.draws, 0, 1), b.request.Sources[0].Visit, hot)
 	}
 	visitCount := len(b.draws)
 	for index, draw := range b.draws {
@@ -177,8 +177,9 @@ func (b *Builder) drawCalls() {
 		b.redeliveryGap = b.random.drawGeometric(b.class.RedeliveryProbability)
 		if call.IsProxied {
 			original := b.request.Visits[index+1]
-			added := b.addVisit(original.Parent, int32(b.drawReplica(int(original.Host))))
+			added := b.addVisit(original.Parent, int32(b.drawReplica(int(original.Host), b.request.Start)))
 			added.Start, added.End, added.Inbound = original.Start, original.End, original.Inbound
+			b.rerouteVisit(added)
 		}
 	}
 }
@@ -209,6 +210,8 @@ func (b *Builder) drawCall(visit *Visit) *Call {
 		visit.Start += b.random.drawDuration(&class.QueueMS)
 		visit.End = max(visit.Start, parent.End) + b.random.drawDuration(&class.OverrunMS)
 	}
+	b.rerouteVisit(visit)
+	call.CalleeHost = visit.Host
 	return call
 }
 

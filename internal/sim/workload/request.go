@@ -54,9 +54,10 @@ type Visit struct {
 
 // Source is one trigger of a request.
 type Source struct {
-	Host  int
-	Time  time.Duration
-	visit int
+	Host int
+	Time time.Duration
+	// Visit is the index of the visit whose process submits the trigger.
+	Visit int
 }
 
 // Request is a tree of visits. Sources are on distinct hosts, and there are none if the request is untriggered.
@@ -168,7 +169,7 @@ func (w *Workload) GetBackgroundRate(host int) float64 {
 	if wrapS == 0 {
 		return 0
 	}
-	return float64(w.Scenario.Fleet.BufferBytes) / wrapS
+	return float64(w.Scenario.Fleet.GetBufferBytes(host)) / wrapS
 }
 
 // DrawVisit returns the only visit of the next background request. It starts in the first half of the time from start

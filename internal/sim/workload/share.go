@@ -49,6 +49,8 @@ func (w *Workload) ComputeShare(stream *Stream, machine Machine) *Share {
 type hostFilter []struct {
 	isLocal         bool
 	hasLocalReplica bool // A host of the same service is local.
+	// mayReroute says that hasLocalReplica is true and that a host of the service has an outage.
+	mayReroute bool
 }
 
 func (w *Workload) newHostFilter(machine Machine) hostFilter {
@@ -57,25 +59,33 @@ func (w *Workload) newHostFilter(machine Machine) hostFilter {
 	for _, host := range machine.ListHosts(fleet.Hosts) {
 		filter[host].isLocal, hasLocalHost[w.Hosts[host].Service] = true, true
 	}
+	hasOutage := make([]bool, fleet.Services)
+	for _, host := range w.Hosts {
+		if len(host.Outages) > 0 {
+			hasOutage[host.Service] = true
+		}
+	}
 	for host := range filter {
 		filter[host].hasLocalReplica = hasLocalHost[w.Hosts[host].Service]
+		filter[host].mayReroute = filter[host].hasLocalReplica && hasOutage[w.Hosts[host].Service]
 	}
 	return filter
 }
 
-// visitsMachine builds more than the hosts of the base visits only if a retry or a redelivery may be the local visit.
+// visitsMachine builds more than the hosts of the base visits only if a retry, a redelivery or a rerouted visit may be local.
 func (b *Builder) visitsMachine(arrival Arrival, filter hostFilter) bool {
 	b.drawHosts(arrival)
-	var hasLocalRetry, hasLocalReplica bool
+	var hasLocalRetry, hasLocalReplica, mayReroute bool
 	for _, draw := range b.draws {
-		if filter[draw.host].isLocal {
+		if filter[draw.host].isLocal && !filter[draw.host].mayReroute {
 			return true
 		}
 		hasLocalRetry = hasLocalRetry || draw.retryHost != noRetry && filter[draw.retryHost].isLocal
 		hasLocalReplica = hasLocalReplica || filter[draw.host].hasLocalReplica
+		mayReroute = mayReroute || filter[draw.host].mayReroute
 	}
 	const maxCallsPerBaseVisit = 3 // Its inbound call, a revisit and a retry.
-	if hasLocalRetry || hasLocalReplica && b.redeliveryGap < maxCallsPerBaseVisit*len(b.draws) {
+	if hasLocalRetry || mayReroute || hasLocalReplica && b.redeliveryGap < maxCallsPerBaseVisit*len(b.draws) {
 		for _, visit := range b.finishRequest(arrival).Visits {
 			if filter[visit.Host].isLocal {
 				return true

@@ -24,7 +24,7 @@ type Workload struct {
 
 	seed                                      uint64
 	hostWeights                               []float64
-	removalTimes                              []time.Duration // Ascending.
+	departureTimes, returnTimes               []time.Duration // Ascending: a host becomes unavailable, or available again.
 	hostTable                                 aliasTable
 	services                                  []serviceText
 	classes                                   []class

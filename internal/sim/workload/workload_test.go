@@ -119,7 +119,7 @@ func TestRequestsFollowTheTimingRules(t *testing.T) {
 			}
 		}
 		for sourceIndex, source := range request.Sources {
-			if source.Time != request.Visits[source.visit].End+3*time.Millisecond || sourceIndex > 0 && source.Host == request.Sources[0].Host {
+			if source.Time != request.Visits[source.Visit].End+3*time.Millisecond || sourceIndex > 0 && source.Host == request.Sources[0].Host {
 				t.Fatalf("invalid sources %+v", request.Sources)
 			}
 		}
@@ -127,7 +127,8 @@ func TestRequestsFollowTheTimingRules(t *testing.T) {
 }
 
 func TestShareHasExactlyTheRequestsThatVisitTheMachine(t *testing.T) {
-	w := loadWorkload(t, "storm.yaml", "classes.0.retry_probability=0.2", "classes.0.proxy_probability=1", "classes.0.redelivery_probability=0.02", "classes.0.rate_per_s=400")
+	w := loadWorkload(t, "storm.yaml", "classes.0.retry_probability=0.2", "classes.0.proxy_probability=1", "classes.0.redelivery_probability=0.02", "classes.0.rate_per_s=400",
+		"faults=[{at_s: 0, every_s: 0.5, action: restart, target: random_service, count: 10, duration_s: 0.3}]")
 	builder, stream := w.NewBuilder(), w.Streams[2]
 	for _, machine := range []Machine{{0, 1}, {40, 128}} {
 		actual := w.ComputeShare(stream, machine).NewCursor()
@@ -183,6 +184,32 @@ func TestRequestsAvoidRemovedHosts(t *testing.T) {
 		}
 		require.Len(t, hosts, expectedCount)
 	}
+}
+
+func TestNoVisitStartsDuringAnOutageOfItsService(t *testing.T) {
+	w := loadWorkload(t, "smoke.yaml", "fleet={hosts: 8, services: 2}", "classes.0.hosts=8", "classes.0.retry_probability=0.5",
+		"classes.0.proxy_probability=1", "classes.0.redelivery_probability=0.5", "classes.0.duration_ms=1000",
+		"faults=[{at_s: 1, every_s: 1, action: restart, target: random_service, count: 2, duration_s: 1.5}, {at_s: 2.2, action: retire, target: random_agent, count: 3}]")
+	builder := w.NewBuilder()
+	var killedCount, restartedCount int
+	for cursor := w.Streams[1].NewCursor(); cursor.IsValid(); cursor.Advance() {
+		request := builder.BuildRequest(cursor.Arrival)
+		for _, visit := range request.Visits {
+			host := &w.Hosts[visit.Host]
+			require.Greater(t, host.GetKillTime(visit.Start), visit.Start)
+			if visit.Parent != NoParent && !visit.IsRedelivery() {
+				require.Equal(t, visit.Host, request.Calls[visit.Inbound.Index].CalleeHost)
+			}
+			if host.GetKillTime(visit.Start) <= visit.End {
+				killedCount++
+			}
+			if len(host.Outages) > 0 && visit.Start >= host.Outages[0].End {
+				restartedCount++
+			}
+		}
+	}
+	require.Positive(t, killedCount)
+	require.Positive(t, restartedCount)
 }
 
 // BenchmarkComputeShare is the preparation of a storm of 5 million requests on one of 1,000 machines.

@@ -1,0 +1,204 @@
+package service
+
+import (
+	"bufio"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/system/wait"
+)
+
+// exitTimeout is how long a child gets to read its remaining operations and exit, in addition to the timeout of Stop.
+const exitTimeout = 30 * time.Second
+
+// ChildObserver also learns when a Child has written each tick, which is later than the calls of its Recorder.
+type ChildObserver interface {
+	Observer
+	RecordTick(tickTime time.Duration, spanCount int64)
+}
+
+// Child is a Process that runs ServeParent in a process of its own. Its Recorder sends each event to that process
+// through a pipe, and keeps the events in memory while the process is stopped.
+type Child struct {
+	operationWriter
+	options  Options
+	observer ChildObserver
+	command  *exec.Cmd
+
+	mutex  sync.Mutex
+	unsent []byte
+	wake   wait.Signal
+
+	connected chan struct{}
+	exited    chan struct{}
+	// isEnding says that an exit of the process is expected.
+	isEnding atomic.Bool
+	exitErr  error // Set before exited is closed.
+}
+
+// StartChild starts arguments, a command line that calls ServeParent. The process stays unknown to the agent until Connect.
+// It exits when its standard input ends, and so with this process.
+func StartChild(arguments []string, options Options, observer ChildObserver) (*Child, error) {
+	c := &Child{
+		options: options, observer: observer, command: exec.Command(arguments[0], arguments[1:]...),
+		wake: wait.NewSignal(), connected: make(chan struct{}), exited: make(chan struct{}),
+	}
+	c.command.Stderr = os.Stderr
+	input, inputErr := c.command.StdinPipe()
+	output, outputErr := c.command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr); err != nil {
+		return nil, err
+	}
+	if err := c.command.Start(); err != nil {
+		return nil, fmt.Errorf("start the process of %s: %w", options.Name, err)
+	}
+	go c.sendOperations(input)
+	go c.receiveMessages(output)
+	return c, nil
+}
+
+// Connect starts the life of the service. It precedes all events.
+func (c *Child) Connect() {
+	c.appendConnect(c.options)
+	c.flushOperations()
+}
+
+// WaitUntilConnected implements Process.
+func (c *Child) WaitUntilConnected(ctx context.Context) error {
+	select {
+	case <-c.connected:
+		return nil
+	case <-c.exited:
+		return c.exitErr
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// FinishTick implements Recorder.
+func (c *Child) FinishTick(tickTime time.Duration) {
+	c.appendTimedOperation(operationFinishTick, tickTime)
+	c.flushOperations()
+}
+
+// SubmitTriggers implements Process.
+func (c *Child) SubmitTriggers(triggers []Trigger, firstTime time.Duration) {
+	c.appendTriggers(triggers, firstTime)
+	c.flushOperations()
+}
+
+// Pause sends SIGSTOP.
+func (c *Child) Pause() { c.sendSignal(syscall.SIGSTOP) }
+
+// Resume sends SIGCONT.
+func (c *Child) Resume() { c.sendSignal(syscall.SIGCONT) }
+
+// Kill makes the process send itself SIGKILL once it has performed all earlier events, so that the workload alone says
+// which visits had started. It does not wait.
+func (c *Child) Kill() { c.requestExit(operationKill, 0) }
+
+// Stop implements Process. With a timeout of 0 it sends SIGKILL at once. Otherwise it resumes a paused process.
+func (c *Child) Stop(timeout time.Duration) error {
+	if timeout == 0 {
+		c.isEnding.Store(true)
+		c.sendSignal(syscall.SIGKILL)
+	} else {
+		c.requestExit(operationStop, timeout)
+		c.Resume()
+	}
+	return c.WaitForExit(timeout)
+}
+
+// WaitForExit returns once the process has ended and its observer has every message. It is an error if the process
+// exited by itself, or had to be killed because it took more than timeout and exitTimeout.
+func (c *Child) WaitForExit(timeout time.Duration) error {
+	select {
+	case <-c.exited:
+		return c.exitErr
+	case <-time.After(timeout + exitTimeout):
+		c.sendSignal(syscall.SIGKILL)
+		<-c.exited
+		return fmt.Errorf("the process of %s did not exit within %v", c.options.Name, timeout+exitTimeout)
+	}
+}
+
+// GetPID returns the process ID.
+func (c *Child) GetPID() int { return c.command.Process.Pid }
+
+func (c *Child) sendSignal(signal syscall.Signal) {
+	_ = c.command.Process.Signal(signal) // It fails only after the exit, which WaitForExit reports.
+}
+
+func (c *Child) requestExit(kind operation, timeout time.Duration) {
+	c.isEnding.Store(true)
+	c.appendTimedOperation(kind, timeout)
+	c.flushOperations()
+}
+
+func (c *Child) flushOperations() {
+	c.mutex.Lock()
+	c.unsent = c.moveFrame(c.unsent)
+	c.mutex.Unlock()
+	c.wake.Notify()
+}
+
+func (c *Child) sendOperations(input io.Writer) {
+	var sending []byte
+	for {
+		select {
+		case <-c.exited:
+			return
+		case <-c.wake:
+		}
+		c.mutex.Lock()
+		sending, c.unsent = c.unsent, sending[:0]
+		c.mutex.Unlock()
+		if _, err := input.Write(sending); err != nil {
+			return // receiveMessages reports the exit.
+		}
+	}
+}
+
+func (c *Child) receiveMessages(output io.Reader) {
+	defer close(c.exited)
+	decoder := gob.NewDecoder(bufio.NewReader(output))
+	undelivered := map[int64]func(time.Duration){}
+	for {
+		var received message
+		if decoder.Decode(&received) != nil {
+			break
+		}
+		c.handleMessage(&received, undelivered)
+	}
+	status := c.command.Wait()
+	if !c.isEnding.Load() {
+		c.exitErr = errors.Join(fmt.Errorf("the process of %s exited unexpectedly", c.options.Name), status)
+	}
+}
+
+func (c *Child) handleMessage(received *message, undelivered map[int64]func(time.Duration)) {
+	switch received.Kind {
+	case messageConnected:
+		close(c.connected)
+	case messageBatch:
+		undelivered[received.Number] = c.observer.AddBatch(received.Start, received.End)
+	case messageDelivery:
+		undelivered[received.Number](received.SinceExport)
+		delete(undelivered, received.Number)
+	case messageDrops:
+		c.observer.AddDrops(received.Number)
+	case messageAnswer:
+		c.observer.RecordAnswer(received.Key, received.Answer, received.Start)
+	case messageTick:
+		c.observer.RecordTick(received.End, received.Number)
+	}
+}

@@ -1,0 +1,88 @@
+package service
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
+	"github.com/dalmora-pay/retrace/internal/otlp/counted"
+	"github.com/dalmora-pay/retrace/sdk"
+)
+
+// pluginRecorder adds the records of docs/formats/counted-visits.md to each export.
+type pluginRecorder struct {
+	*exporter
+	records   *counted.Encoder
+	createdAt time.Time
+	// openedAt is when the open batch was started.
+	openedAt time.Time
+}
+
+func newPluginRecorder(e *exporter, clusterID string) *pluginRecorder {
+	now := time.Now()
+	return &pluginRecorder{exporter: e, records: counted.NewEncoder(breadcrumb.NewKey(clusterID)), createdAt: now, openedAt: now}
+}
+
+func (p *pluginRecorder) StartVisit(visit *Visit) {
+	visit.spanCount = 0
+	visit.callCount = 0
+	p.addVisitEvent(visit, model.EventVisitStart)
+}
+
+func (p *pluginRecorder) EndVisit(visit *Visit) { p.addVisitEvent(visit, model.EventVisitEnd) }
+
+func (p *pluginRecorder) addVisitEvent(visit *Visit, kind model.EventKind) {
+	inbound := &visit.Inbound
+	event := model.Event{TraceID: inbound.TraceID, Kind: kind, VisitID: visit.ID, SpanCount: visit.spanCount, CallCount: visit.callCount}
+	if visit.IsRoot {
+		event.Visit.Flags = model.VisitRoot
+	} else {
+		event.Visit = model.Visit{CallID: inbound.CallID, Caller: inbound.Caller, ParentSpanID: inbound.ParentSpanID}
+		if inbound.IsMessage {
+			event.Visit.Flags = model.VisitMessage
+		}
+	}
+	p.records.AddEvent(&event)
+}
+
+func (p *pluginRecorder) RecordCall(visit *Visit, call sdk.OutboundCall) {
+	visit.callCount++
+	p.records.AddEvent(&model.Event{
+		TraceID: visit.Inbound.TraceID, Kind: model.EventCall, Call: model.Call{ID: call.ID, SpanID: call.SpanID, Flags: model.CallFlags(call.Route)},
+	})
+}
+
+func (*pluginRecorder) ReplaceCall(*Visit, sdk.OutboundCall) {}
+
+func (p *pluginRecorder) WriteSpan(visit *Visit, encoded []byte) {
+	if p.spans.Size() >= maxBatchBytes {
+		p.exportBatch(p.latestTick+p.tick, true)
+	}
+	p.spans.Add(&p.source, encoded)
+	visit.spanCount++
+}
+
+func (p *pluginRecorder) FinishTick(tickTime time.Duration) {
+	if p.advanceTick(tickTime, false) {
+		p.exportBatch(tickTime, true)
+	}
+}
+
+// exportRemainder sends the final export, which is the only one with no watermark.
+func (p *pluginRecorder) exportRemainder() { p.exportBatch(p.latestTick, false) }
+
+func (p *pluginRecorder) exportBatch(endTime time.Duration, hasWatermark bool) {
+	lossStart := p.openedAt
+	p.openedAt = time.Now()
+	if lost := p.firstLoss.Swap(nil); lost != nil {
+		lossStart = lost.lossStart
+		p.records.AddLoss(time.Since(lossStart))
+	}
+	if hasWatermark {
+		p.records.AddWatermark(time.Since(p.createdAt) + time.Millisecond)
+	}
+	closed := p.closeBatch(endTime)
+	closed.lossStart = lossStart
+	*closed.request = p.records.AppendMarker(*closed.request)
+	p.enqueueBatches(closed)
+}
