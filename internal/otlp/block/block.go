@@ -4,7 +4,9 @@
 //	block   = tag (version<<4 | is MinLZ), uvarint payload length, payload
 //	payload = content, or one MinLZ block of it
 //
-// The content of version 2 is a sequence of package fieldcodec. That of version 1, which tiny and huge blocks use, is entries:
+// The content of version 3 is two sequences of package fieldcodec, one of sources and one of spans. So a block can take spans
+// that are already encoded, and a host encodes its sources once. Version 2, which is no longer written, has one sequence of both.
+// The content of version 1, which tiny and huge blocks use, is entries:
 //
 //	entry = uvarint (span length<<1), span
 //	      | uvarint (resource length<<1 | 1), resource, uvarint scope length, scope
@@ -23,76 +25,152 @@ import (
 )
 
 const (
-	tagEntries = 1 << 4
-	tagFields  = 2 << 4
-	flagMinLZ  = 1
+	tagEntries        = 1 << 4
+	tagMixedSequence  = 2 << 4
+	tagSplitSequences = 3 << 4
+	flagMinLZ         = 1
 
-	// minCompressionBytes is the least input that the Encoder compresses. One or two small spans repeat too little to pay
+	// MinCompressionBytes is the least input that the Encoder compresses. One or two small spans repeat too little to pay
 	// for that. MinLZ follows the field codec if long values, such as stack traces, reach this size.
-	minCompressionBytes = 1024
+	MinCompressionBytes = 1024
 )
+
+// sourceRun is consecutive spans with one source.
+type sourceRun struct {
+	resourceStart, resourceEnd, scopeStart, scopeEnd int // In Encoder.entries.
+	spanCount                                        int
+}
+
+// spanRange is the location of a span in Encoder.entries.
+type spanRange struct{ start, end int }
 
 // Encoder builds one block at a time. The zero value is ready for use. It is not safe for concurrent use.
 type Encoder struct {
-	entries    []byte
-	source     otlp.Source // The latest source entry. It aliases entries or an earlier allocation of it.
+	entries []byte // The padding of fieldcodec, and then the content in version 1. It is empty between blocks.
+	runs    []sourceRun
+	spans   []spanRange // As far as they start within fieldcodec.MaxBytes.
+
 	fields     fieldcodec.Encoder
-	sequence   []byte
+	sources    sourceCache
+	content    []byte
 	compressed []byte
+}
+
+// sourceCache holds the sources of the last block of version 3, which the next one usually repeats.
+type sourceCache struct {
+	entries, sequence []byte
+	longLiteralBytes  int
 }
 
 // AddSpan copies a span, and its source if that differs from the previous span's, into the current block.
 func (e *Encoder) AddSpan(source *otlp.Source, span []byte) {
-	if len(e.entries) == 0 || !bytes.Equal(source.Resource, e.source.Resource) || !bytes.Equal(source.Scope, e.source.Scope) {
-		e.entries = append(binary.AppendUvarint(e.entries, uint64(len(source.Resource))<<1|1), source.Resource...)
-		e.source.Resource = e.entries[len(e.entries)-len(source.Resource):]
-		e.entries = codec.AppendBytes(e.entries, source.Scope)
-		e.source.Scope = e.entries[len(e.entries)-len(source.Scope):]
+	e.AddEncodedSpan(source)
+	e.entries = binary.AppendUvarint(e.entries, uint64(len(span))<<1)
+	if e.Len() <= fieldcodec.MaxBytes {
+		e.spans = append(e.spans, spanRange{len(e.entries), len(e.entries) + len(span)})
 	}
-	e.entries = append(binary.AppendUvarint(e.entries, uint64(len(span))<<1), span...)
+	e.entries = append(e.entries, span...)
+}
+
+// AddEncodedSpan records the source of the next span in the sequence that AppendEncodedBlock will take. A block cannot mix it
+// with AddSpan, and Len must stay within fieldcodec.MaxBytes.
+func (e *Encoder) AddEncodedSpan(source *otlp.Source) {
+	if len(e.runs) == 0 {
+		e.entries = fieldcodec.StartInput(e.entries)
+	} else if last := &e.runs[len(e.runs)-1]; bytes.Equal(source.Scope, e.entries[last.scopeStart:last.scopeEnd]) &&
+		bytes.Equal(source.Resource, e.entries[last.resourceStart:last.resourceEnd]) {
+		last.spanCount++
+		return
+	}
+	e.entries = append(binary.AppendUvarint(e.entries, uint64(len(source.Resource))<<1|1), source.Resource...)
+	resourceEnd := len(e.entries)
+	e.entries = codec.AppendBytes(e.entries, source.Scope)
+	e.runs = append(e.runs, sourceRun{resourceEnd - len(source.Resource), resourceEnd, len(e.entries) - len(source.Scope), len(e.entries), 1})
 }
 
 // Len returns the uncompressed size of the current block in bytes.
-func (e *Encoder) Len() int { return len(e.entries) }
+func (e *Encoder) Len() int { return max(len(e.entries)-fieldcodec.PaddingBytes, 0) }
 
 // AppendBlock appends the current block to dst and starts a new one. It appends nothing if the block has no span.
 func (e *Encoder) AppendBlock(dst []byte) []byte {
-	tag, content, literalBytes := byte(tagEntries), e.entries, len(e.entries)
-	if len(content) == 0 {
+	sizeBytes := e.Len()
+	if sizeBytes == 0 {
 		return dst
 	}
-	e.entries, e.source = codec.ResetScratch(content), otlp.Source{}
-	if len(content) >= minCompressionBytes && len(content) <= fieldcodec.MaxBytes {
-		if e.encodeFields(content); len(e.sequence) < len(content) {
-			tag, content, literalBytes = tagFields, e.sequence, e.fields.GetLongLiteralBytes()
+	if sizeBytes >= MinCompressionBytes && sizeBytes <= fieldcodec.MaxBytes {
+		e.encodeSources()
+		e.entries = e.fields.Reset(e.entries)
+		for _, span := range e.spans {
+			e.content = e.fields.AppendMessage(e.content, fieldcodec.KindSpan, span.start, span.end)
+		}
+		if len(e.content) < sizeBytes {
+			return e.finishBlock(dst, tagSplitSequences, e.content, e.sources.longLiteralBytes+e.fields.GetLongLiteralBytes())
 		}
 	}
-	if literalBytes >= minCompressionBytes {
+	return e.finishBlock(dst, tagEntries, e.entries[fieldcodec.PaddingBytes:], sizeBytes)
+}
+
+// AppendEncodedBlock is AppendBlock after AddEncodedSpan. spans is a sequence of package fieldcodec with a span for each call.
+func (e *Encoder) AppendEncodedBlock(dst, spans []byte) []byte {
+	e.encodeSources()
+	e.content = append(e.content, spans...)
+	return e.finishBlock(dst, tagSplitSequences, e.content, e.sources.longLiteralBytes)
+}
+
+// finishBlock appends a block. literalBytes is the part of content that MinLZ may shorten.
+func (e *Encoder) finishBlock(dst []byte, tag byte, content []byte, literalBytes int) []byte {
+	if literalBytes >= MinCompressionBytes {
 		compressed, isCompressed := compression.Append(e.compressed, content)
-		if e.compressed = codec.ResetScratch(compressed); isCompressed {
-			tag, content = tag|flagMinLZ, compressed
+		e.compressed = codec.ResetScratch(compressed)
+		if isCompressed {
+			tag |= flagMinLZ
+			content = compressed
 		}
 	}
+	e.entries = codec.ResetScratch(e.entries)
+	e.runs = e.runs[:0]
+	e.spans = e.spans[:0]
 	return codec.AppendBytes(append(dst, tag), content)
 }
 
-// encodeFields sets e.sequence.
-func (e *Encoder) encodeFields(entries []byte) {
-	var resource []byte
-	reader, sequence := codec.NewReader(entries), e.sequence[:0]
-	for e.fields.Reset(); reader.HasMore(); {
-		header := reader.ReadUvarint()
-		message := reader.ReadRaw(int(header >> 1))
-		if header&1 == 0 {
-			sequence = e.fields.AppendMessage(sequence, fieldcodec.KindSpan, message)
-			continue
-		}
-		if !bytes.Equal(message, resource) {
-			sequence, resource = e.fields.AppendMessage(sequence, fieldcodec.KindResource, message), message
-		}
-		sequence = e.fields.AppendMessage(sequence, fieldcodec.KindScope, reader.ReadBytes())
+// encodeSources sets e.content to the part of version 3 that precedes the spans.
+func (e *Encoder) encodeSources() {
+	if !e.hasCachedSources() {
+		e.cacheSources()
 	}
-	e.sequence = sequence
+	e.content = codec.AppendBytes(e.content[:0], e.sources.sequence)
+	e.content = binary.AppendUvarint(e.content, uint64(len(e.runs)))
+	for _, run := range e.runs {
+		e.content = binary.AppendUvarint(e.content, uint64(run.spanCount))
+	}
+}
+
+func (e *Encoder) hasCachedSources() bool {
+	cached := codec.NewReader(e.sources.entries)
+	for _, run := range e.runs {
+		if !cached.HasMore() || !bytes.Equal(cached.ReadBytes(), e.entries[run.resourceStart:run.resourceEnd]) ||
+			!bytes.Equal(cached.ReadBytes(), e.entries[run.scopeStart:run.scopeEnd]) {
+			return false
+		}
+	}
+	return !cached.HasMore()
+}
+
+func (e *Encoder) cacheSources() {
+	var previousResource []byte
+	cache := sourceCache{entries: e.sources.entries[:0], sequence: e.sources.sequence[:0]}
+	e.entries = e.fields.Reset(e.entries)
+	for _, run := range e.runs {
+		resource := e.entries[run.resourceStart:run.resourceEnd]
+		cache.entries = codec.AppendBytes(codec.AppendBytes(cache.entries, resource), e.entries[run.scopeStart:run.scopeEnd])
+		if !bytes.Equal(resource, previousResource) {
+			cache.sequence = e.fields.AppendMessage(cache.sequence, fieldcodec.KindResource, run.resourceStart, run.resourceEnd)
+			previousResource = resource
+		}
+		cache.sequence = e.fields.AppendMessage(cache.sequence, fieldcodec.KindScope, run.scopeStart, run.scopeEnd)
+	}
+	cache.longLiteralBytes = e.fields.GetLongLiteralBytes()
+	e.sources = cache
 }
 
 // CountUncompressedBytes returns the size of the blocks in a stream that no codec has processed. Only those are worth

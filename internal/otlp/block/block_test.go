@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -70,7 +71,7 @@ func TestVersion1Layout(t *testing.T) {
 
 func TestMalformedStreamIsAnError(t *testing.T) {
 	for name, stream := range map[string]string{
-		"unknown version":       "\x30\x00",
+		"unknown version":       "\x40\x00",
 		"missing length":        "\x10",
 		"truncated payload":     "\x10\x07\x03r\x01s\x04a",
 		"truncated span":        "\x10\x06\x03r\x01s\x04a",
@@ -108,10 +109,7 @@ func FuzzDecoder(f *testing.F) {
 func TestRealisticBlocksAreSmallAndExact(t *testing.T) {
 	maxBytes := map[string]int{"full_size": 1200, "storm": 330, "go_client": 1650, "go_server": 1450, "node_server": 1050}
 	for name, visits := range loadInputs(t) {
-		var expected []sourcedSpan
-		for index, source := range visits[0].sources {
-			expected = append(expected, sourcedSpan{string(source.Resource), string(source.Scope), string(visits[0].spans[index])})
-		}
+		expected := listSpans(&visits[0])
 		stream := encodeBlocks(expected)
 		require.LessOrEqual(t, len(stream), maxBytes[name], name)
 		require.Equal(t, name == "storm", CountUncompressedBytes(stream) > 0, name)
@@ -119,4 +117,34 @@ func TestRealisticBlocksAreSmallAndExact(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
+}
+
+// TestVersion2IsDecoded reads a block that release f4a6daf wrote.
+func TestVersion2IsDecoded(t *testing.T) {
+	stream, err := os.ReadFile("testdata/go-server-version2.block")
+	require.NoError(t, err)
+	require.EqualValues(t, tagMixedSequence, stream[0])
+	actual, err := decodeBlocks(stream)
+	require.NoError(t, err)
+	require.Equal(t, listSpans(&readSample(t, "go-server")[0]), actual)
+}
+
+func TestEachBlockHasItsOwnSources(t *testing.T) {
+	span := strings.Repeat("\x2a\x04work", 200)
+	blocks := [][]sourcedSpan{
+		{{"r", "s", span}}, {{"r", "s", span}, {"r", "s", span}}, {{"r", "s", span}, {"r", "t", span}}, {{"r", "s", span}},
+		{{"", "s", span}}, {{"", "", span}, {"q", "", span}, {"", "", span}},
+	}
+	stream := encodeBlocks(blocks...)
+	require.Zero(t, CountUncompressedBytes(stream))
+	actual, err := decodeBlocks(stream)
+	require.NoError(t, err)
+	require.Equal(t, slices.Concat(blocks...), actual)
+}
+
+func listSpans(v *visit) (spans []sourcedSpan) {
+	for index, source := range v.sources {
+		spans = append(spans, sourcedSpan{string(source.Resource), string(source.Scope), string(v.spans[index])})
+	}
+	return spans
 }

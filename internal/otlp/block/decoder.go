@@ -1,6 +1,7 @@
 package block
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
@@ -13,6 +14,7 @@ import (
 type Decoder struct {
 	decompressed []byte
 	fields       fieldcodec.Decoder
+	sourceFields fieldcodec.Decoder
 	source       otlp.Source
 }
 
@@ -42,13 +44,57 @@ func (d *Decoder) visitBlock(tag byte, content []byte, visit func(*otlp.Source, 
 	switch tag &^ flagMinLZ {
 	case tagEntries:
 		return d.visitEntries(content, visit)
-	case tagFields:
-		return d.visitSequence(content, visit)
+	case tagMixedSequence:
+		return d.visitMixedSequence(content, visit)
+	case tagSplitSequences:
+		return d.visitSplitSequences(content, visit)
 	}
-	return fmt.Errorf("decode block: tag %#02x is not an encoding of format version 1 or 2", tag)
+	return fmt.Errorf("decode block: tag %#02x is not an encoding of format version 1 to 3", tag)
 }
 
-func (d *Decoder) visitSequence(sequence []byte, visit func(*otlp.Source, []byte) error) error {
+func (d *Decoder) visitSplitSequences(content []byte, visit func(*otlp.Source, []byte) error) error {
+	spans := codec.NewReader(content)
+	sources := codec.NewReader(spans.ReadBytes())
+	runCount := spans.ReadCount(1)
+	spanCounts := spans
+	for range runCount {
+		spans.ReadUvarint()
+	}
+	d.sourceFields.Reset()
+	d.fields.Reset()
+	d.source = otlp.Source{}
+	for range runCount {
+		if !d.readSource(&sources) {
+			return fmt.Errorf("decode block of %d bytes: expected %d sources", len(content), runCount)
+		}
+		for range spanCounts.ReadUvarint32() {
+			kind, span := d.fields.ReadMessage(&spans)
+			if kind != fieldcodec.KindSpan || len(span) == 0 {
+				return fmt.Errorf("decode block of %d bytes: a span is missing or malformed", len(content))
+			}
+			if err := visit(&d.source, span); err != nil {
+				return err
+			}
+		}
+	}
+	if err := cmp.Or(sources.Finish(), spans.Finish()); err != nil {
+		return fmt.Errorf("decode block sequences of %d bytes: %w", len(content), err)
+	}
+	return nil
+}
+
+// readSource reads an optional resource and a scope into d.source, and reports whether sources had them.
+func (d *Decoder) readSource(sources *codec.Reader) bool {
+	kind, message := d.sourceFields.ReadMessage(sources)
+	if kind == fieldcodec.KindResource {
+		d.source.Resource = message
+		kind, message = d.sourceFields.ReadMessage(sources)
+	}
+	d.source.Scope = message
+	return kind == fieldcodec.KindScope
+}
+
+func (d *Decoder) visitMixedSequence(sequence []byte, visit func(*otlp.Source, []byte) error) error {
 	reader := codec.NewReader(sequence)
 	d.fields.Reset()
 	for d.source = (otlp.Source{}); reader.HasMore(); {

@@ -2,6 +2,7 @@ package fieldcodec
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 )
@@ -35,26 +36,9 @@ var dictionary = [128]string{
 	"@opentelemetry/instrumentation-http", "io.opentelemetry.", "opentelemetry.instrumentation.",
 }
 
-// dictionaryIndexes is a hash table with linear probing, in which zero marks a free bucket. Unlike a map it takes few
-// cache lines, and the encoder usually finds it cold.
-var dictionaryIndexes = func() (indexes [512]byte) {
-	for index, key := range dictionary[1:] {
-		indexes[findDictionaryBucket(&indexes, []byte(key))] = byte(index + 1)
-	}
-	return indexes
-}()
-
-// findDictionaryBucket returns the bucket of key, or else a free one.
-func findDictionaryBucket(indexes *[512]byte, key []byte) uint64 {
-	bucket := hashBytes(key) >> 55
-	for indexes[bucket] != 0 && dictionary[indexes[bucket]] != string(key) {
-		bucket = (bucket + 1) % uint64(len(indexes))
-	}
-	return bucket
-}
-
+// findDictionaryIndex returns zero for a key that the dictionary lacks. A slotTable calls it once for each key.
 func findDictionaryIndex(key []byte) byte {
-	return dictionaryIndexes[findDictionaryBucket(&dictionaryIndexes, key)]
+	return byte(max(slices.IndexFunc(dictionary[:], func(entry string) bool { return entry == string(key) }), 0))
 }
 
 // keyHasSuffix marks a dictionary index that the rest of the key follows.

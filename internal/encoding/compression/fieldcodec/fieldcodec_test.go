@@ -32,13 +32,27 @@ func buildMessages() [][]byte {
 	return messages
 }
 
-func requireRoundTrip(t testing.TB, messages [][]byte) (sequence []byte) {
-	encoder, decoder := new(Encoder), new(Decoder)
-	encoder.Reset()
-	decoder.Reset()
+// encodeMessages takes messages as buildMessages returns them.
+func encodeMessages(encoder *Encoder, messages [][]byte) (sequence []byte) {
+	encoder.Reset(append(StartInput(nil), slices.Concat(messages...)...))
+	start := PaddingBytes
 	for _, message := range messages {
-		sequence = encoder.AppendMessage(sequence, Kind(message[0])%kindNested, message[1:])
+		sequence = encoder.AppendMessage(sequence, Kind(message[0])%kindNested, start+1, start+len(message))
+		start += len(message)
 	}
+	return sequence
+}
+
+// encoderPair encodes each sequence with and without the assembly. Both encoders keep the slots of earlier sequences.
+type encoderPair struct{ fast, portable Encoder }
+
+func (pair *encoderPair) requireRoundTrip(t testing.TB, messages [][]byte) (sequence []byte) {
+	sequence = encodeMessages(&pair.fast, messages)
+	defer func(isSupported bool) { usesAssembly = isSupported }(usesAssembly)
+	usesAssembly = false
+	require.Equal(t, encodeMessages(&pair.portable, messages), sequence)
+	decoder := new(Decoder)
+	decoder.Reset()
 	reader := codec.NewReader(sequence)
 	for index, expected := range messages {
 		if kind, actual := decoder.ReadMessage(&reader); kind != Kind(expected[0])%kindNested || !bytes.Equal(expected[1:], actual) {
@@ -60,7 +74,7 @@ func decodeSequence(sequence []byte) (totalBytes int, err error) {
 }
 
 func TestAlteredMessagesAreRestored(t *testing.T) {
-	random, originals := rand.New(rand.NewPCG(1, 2)), buildMessages()
+	random, originals, pair := rand.New(rand.NewPCG(1, 2)), buildMessages(), new(encoderPair)
 	for range 3000 {
 		messages := make([][]byte, 1+random.IntN(20))
 		for index := range messages {
@@ -69,10 +83,41 @@ func TestAlteredMessagesAreRestored(t *testing.T) {
 				messages[index][random.IntN(len(messages[index]))] ^= 1 << random.IntN(8)
 			}
 		}
-		sequence := requireRoundTrip(t, messages)
+		sequence := pair.requireRoundTrip(t, messages)
 		sequence[random.IntN(len(sequence))] ^= 1 << random.IntN(8)
 		totalBytes, _ := decodeSequence(sequence)
 		require.LessOrEqual(t, totalBytes, MaxBytes)
+	}
+}
+
+// TestRandomAttributesAreRestored covers each length of keys and values around the limits of encodeShortFields.
+func TestRandomAttributesAreRestored(t *testing.T) {
+	random, pair := rand.New(rand.NewPCG(3, 4)), new(encoderPair)
+	drawText := func(template []byte) string {
+		text, alphabet := slices.Clone(template), []string{"0123456789abcdef", "09af:", "0a:-", "xyz/"}[random.IntN(4)]
+		start := random.IntN(len(text) + 1)
+		middle := make([]byte, random.IntN(12))
+		for index := range middle {
+			middle[index] = alphabet[random.IntN(len(alphabet))]
+		}
+		return string(slices.Replace(text, start, start+random.IntN(min(len(text)-start, 12)+1), middle...))
+	}
+	for range 2000 {
+		template := bytes.Repeat([]byte{"a:x"[random.IntN(3)]}, random.IntN(75))
+		keys := []string{"", "url.path", drawText(nil), drawText(template)}
+		values := []any{"", 7, true, string(template)}
+		messages := make([][]byte, 1+random.IntN(8))
+		for index := range messages {
+			span := otlptest.NewSpan(1, drawText(nil))
+			span.StartTimeUnixNano = random.Uint64() >> random.IntN(64)
+			span.EndTimeUnixNano = span.StartTimeUnixNano + random.Uint64()>>random.IntN(64)
+			for range random.IntN(6) {
+				values = append(values, drawText(template), random.Int()>>random.IntN(64))
+				span.Attributes = append(span.Attributes, otlptest.NewAttribute(keys[random.IntN(len(keys))], values[random.IntN(len(values))]))
+			}
+			messages[index] = append([]byte{byte(KindSpan)}, otlptest.Marshal(span)...)
+		}
+		pair.requireRoundTrip(t, messages)
 	}
 }
 
@@ -81,16 +126,12 @@ func TestMessageWithMoreKeysThanSlots(t *testing.T) {
 	for index := range maxSlotCount + 100 {
 		span.Attributes = append(span.Attributes, otlptest.NewAttribute(fmt.Sprint(index), index))
 	}
-	requireRoundTrip(t, slices.Repeat([][]byte{append([]byte{byte(KindSpan)}, otlptest.Marshal(span)...)}, 2))
+	new(encoderPair).requireRoundTrip(t, slices.Repeat([][]byte{append([]byte{byte(KindSpan)}, otlptest.Marshal(span)...)}, 2))
 }
 
 func TestSequencePastMaxBytesIsAnError(t *testing.T) {
-	encoder, sequence := new(Encoder), []byte(nil)
-	encoder.Reset()
-	for range MaxBytes/1000 + 1 {
-		sequence = encoder.AppendMessage(sequence, KindSpan, otlptest.Marshal(&tracepb.Span{Name: strings.Repeat("n", 1000)}))
-	}
-	_, err := decodeSequence(sequence)
+	message := append([]byte{byte(KindSpan)}, otlptest.Marshal(&tracepb.Span{Name: strings.Repeat("n", 1000)})...)
+	_, err := decodeSequence(encodeMessages(new(Encoder), slices.Repeat([][]byte{message}, MaxBytes/1000+1)))
 	require.Error(t, err)
 }
 
@@ -99,12 +140,12 @@ func FuzzRoundTrip(f *testing.F) {
 	f.Add(bytes.Join(buildMessages(), separator))
 	f.Fuzz(func(t *testing.T, joined []byte) {
 		messages := bytes.Split(joined[:min(len(joined), MaxBytes)], separator)
-		requireRoundTrip(t, slices.DeleteFunc(messages, func(message []byte) bool { return len(message) == 0 }))
+		new(encoderPair).requireRoundTrip(t, slices.DeleteFunc(messages, func(message []byte) bool { return len(message) == 0 }))
 	})
 }
 
 func FuzzDecoder(f *testing.F) {
-	f.Add(requireRoundTrip(f, buildMessages()))
+	f.Add(new(encoderPair).requireRoundTrip(f, buildMessages()))
 	f.Fuzz(func(t *testing.T, sequence []byte) {
 		totalBytes, _ := decodeSequence(sequence)
 		require.LessOrEqual(t, totalBytes, MaxBytes)

@@ -106,7 +106,10 @@ const (
 	firstSlotCode = codeNewLayout + 1
 )
 
+// minBaseBytes is the least length of a numbered value.
+const minBaseBytes = 4
+
 // isBase reports whether a value that is not a copy of its base is numbered, so that it can be the base of another.
 func (l layout) isBase(valueBytes int) bool {
-	return valueBytes >= 4 && l.tag != tagSpanID && (l.shape == shapeDelimited || l.shape == shapeDelimitedAttribute)
+	return valueBytes >= minBaseBytes && l.tag != tagSpanID && (l.shape == shapeDelimited || l.shape == shapeDelimitedAttribute)
 }

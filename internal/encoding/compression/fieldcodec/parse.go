@@ -97,3 +97,9 @@ func (f *parsedField) parseShortAttribute(data words, start, end uint32) bool {
 	}
 	return true
 }
+
+// isNested reports whether the field, in a message of this kind, is coded as a nested message.
+func (f *parsedField) isNested(kind Kind) bool {
+	isEventOrLink := kind == KindSpan && (f.tag == tagEvent || f.tag == tagLink)
+	return f.shape == shapeDelimited && (isEventOrLink || kind == KindResource && f.tag == tagResource)
+}
