@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -63,4 +64,52 @@ func TestWebUIFocusFollowsTriggerName(t *testing.T) {
 	status.Triggers = append(status.Triggers[1:], model.TriggerCounts{Name: "replacement"})
 	proxy.setJSON("/api/v1/status", status)
 	tab.WaitUntil(`document.activeElement === document.body`)
+}
+
+func TestWebUIKeepsTheClusterLinkUnderThePointer(t *testing.T) {
+	tab := startParallelBrowser(t)
+	proxy, status := startOverrideProxy(t, newFakeBackend()), newHealthyStatus(1)
+	for _, table := range []string{"Triggers", "Unresolved"} {
+		setUnresolved := func(id string) {
+			proxy.setJSON("/api/v1/unresolved", map[string]any{"unresolved": []any{map[string]any{"name": "db", "setting": "s", "count": 1, "example_trace_id": id}}})
+		}
+		setUnresolved("01")
+		status.Problems, status.Triggers = []model.Problem{}, []model.TriggerCounts{{Name: "first", Accepted: 1}}
+		proxy.setJSON("/api/v1/status", status)
+		tab.OpenURL(proxy.url + "/cluster")
+		accelerateTimers(tab)
+		tab.WaitForText("[aria-label=Unresolved]", "db")
+		tab.MovePointer("[aria-label=" + table + "] a")
+		tab.WaitUntil(`window.hovered = document.querySelector('a:hover'), window.expected = hovered.href + hovered.getBoundingClientRect().y, true`)
+
+		// The rows change, and a new problem would move the whole table.
+		setUnresolved("02")
+		status.Triggers = append(status.Triggers, model.TriggerCounts{Name: "second", Accepted: 9})
+		status.Problems = []model.Problem{{Cause: "A new problem.", Impact: "Some.", Remedy: "None."}}
+		proxy.setJSON("/api/v1/status", status)
+		tab.WaitUntil(`performance.clearResourceTimings(), true`)
+		tab.WaitUntil(`performance.getEntriesByType('resource').filter(({name}) => name.endsWith('/status')).length >= 3`)
+		tab.WaitUntil(`hovered.matches(':hover') && hovered.href + hovered.getBoundingClientRect().y === expected`)
+		tab.WaitForText(".pause-notice", "paused")
+
+		tab.MovePointer(".brand")
+		tab.WaitForText(".problem", "A new problem.")
+		tab.WaitForText("[aria-label=Triggers] tbody tr:first-child", "second")
+		tab.WaitUntil(`document.querySelector('[href="/traces/02"]') !== null && document.querySelector('.pause-notice').textContent === ''`)
+	}
+}
+
+func TestWebUIShowsTheNumbersBesideALongName(t *testing.T) {
+	tab, longName := startParallelBrowser(t), strings.Repeat("W", model.MaxTriggerNameBytes)
+	proxy, status := startOverrideProxy(t, newFakeBackend()), newHealthyStatus(2)
+	status.Triggers = []model.TriggerCounts{{Name: longName, Accepted: 123_456, AcceptedPerSecond: 789}, {Name: "slow_checkout", Accepted: 5}}
+	status.Hosts[0].Host, status.Hosts[0].Services = longName, []string{longName, longName + "2"}
+	status.Coordinators = []model.CoordinatorStatus{{Name: longName, Address: longName, Reachable: true, Reason: longName}}
+	status.Shards = []model.ShardStatus{{Leader: longName, Replicas: []string{longName, longName}}}
+	proxy.setJSON("/api/v1/status", status)
+	proxy.setJSON("/api/v1/unresolved", map[string]any{"unresolved": []any{map[string]any{"name": longName, "setting": "external_destinations", "count": 42}}})
+	tab.OpenURL(proxy.url + "/cluster")
+	tab.WaitForText("[aria-label=Unresolved]", "42")
+	tab.CheckLayout("cluster-long-names")
+	tab.WaitUntil(`[...document.querySelectorAll('.table-frame')].filter((frame) => frame.scrollWidth <= frame.clientWidth).length === 5`)
 }

@@ -179,7 +179,7 @@ func TestClusterPageExplainsAFullDisk(t *testing.T) {
 	coordinator := startCluster(t, localcluster.Options{Coordinators: 1, CoordinatorFlags: []string{"--min-free-disk=100000GB"}}).Coordinators[0]
 	tab.OpenURL(coordinator.APIURL + "/cluster")
 	tab.WaitForText(".notice.error .problem", "Triggers are refused")
-	checkOutput(t, "status --url "+coordinator.APIURL, "failing", "--min-free-disk", "VERSION", "SETTINGS")
+	checkOutput(t, "status --url "+coordinator.APIURL, "failing", "--min-free-disk", "--max-shard-size", "VERSION", "SETTINGS")
 	testutil.WaitUntil(t, "a trigger is refused", func() bool {
 		return client.HasStatus(coordinator.Client.Trigger(t.Context(), newTraceID(), "slow"), http.StatusTooManyRequests)
 	})

@@ -9,6 +9,8 @@ interface Column<Row> {
   title: string;
   render: (row: Row) => Child;
   isNumber?: boolean;
+  /** The text has any length, and wraps so that the other columns stay visible. */
+  isFreeText?: boolean;
   getSortKey?: (row: Row) => number | string;
 }
 

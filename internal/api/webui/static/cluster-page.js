@@ -2,7 +2,7 @@
 
 import { callAPI, repeatRefresh } from './api.js';
 import { createCoordinatorTable, createHostTable, createShardTable, createTriggerTable, createUnresolvedTable } from './cluster-tables.js';
-import { createFigures, createNotice, createProblemList } from './components.js';
+import { createFigures, createNotice, createPauseCheck, createProblemList } from './components.js';
 import { createElement, updateChildren } from './dom.js';
 import { formatCount, formatDuration, formatList, formatTime, formatTimeOfDay } from './format.js';
 import { compareKeys } from './table.js';
@@ -95,16 +95,16 @@ function describeCountLimit(coordinators, windowMilliseconds) {
   return Date.now() - lastStart < windowMilliseconds ? `These counts may lack what came before ${formatTime(lastStart)}, when a coordinator last started.` : '';
 }
 
-/** @param {ReturnType<typeof createUnresolvedTable>} table @param {CoordinatorStatus[]} coordinators */
-async function refreshUnresolved(table, coordinators) {
+/** @param {CoordinatorStatus[]} coordinators @returns {Promise<Parameters<ReturnType<typeof createUnresolvedTable>['setRows']>>} */
+async function loadUnresolved(coordinators) {
   try {
     /** @type {{unresolved: Unresolved[], truncated: boolean}} */
     const { unresolved, truncated } = await callAPI('unresolved');
-    table.setRows(unresolved, truncated
+    return [unresolved, truncated
       ? { emptyText: 'No gap is known.', footnote: 'This list is partial: there are further names, or a coordinator did not answer.' }
-      : { footnote: describeCountLimit(coordinators, UNRESOLVED_WINDOW_MS) });
+      : { footnote: describeCountLimit(coordinators, UNRESOLVED_WINDOW_MS) }];
   } catch {
-    table.setRows([], { emptyText: 'This list is unavailable now.' });
+    return [[], { emptyText: 'This list is unavailable now.' }];
   }
 }
 
@@ -113,12 +113,23 @@ export async function showClusterPage(container) {
   document.title = 'Cluster · Retrace';
   const overview = createElement('div.stack');
   const [triggers, unresolved, hosts, coordinators, shards] = [createTriggerTable(), createUnresolvedTable(), createHostTable(), createCoordinatorTable(), createShardTable()];
+  const content = createElement('div.stack', {},
+    overview, createElement('div.columns', {}, triggers.element, unresolved.element), hosts.element, coordinators.element, shards.element);
+  // A focused link needs no pause, because the focus follows its row.
+  const findHoveredLink = () => content.querySelector('a:hover');
+  const isPaused = createPauseCheck(content, findHoveredLink, 'Updates are paused while the pointer is on a link');
+  /** @param {ClusterStatus} status */
+  const refreshUnresolved = async (status) => {
+    const rows = await loadUnresolved(status.coordinators);
+    if (!findHoveredLink()) unresolved.setRows(...rows);
+  };
   /** It must not delay the status. @type {Promise<void> | null} */
   let unresolvedRefresh = null;
   const refreshStatus = async () => {
     /** @type {ClusterStatus} */
     const status = await callAPI('status');
-    unresolvedRefresh ??= refreshUnresolved(unresolved, status.coordinators).finally(() => { unresolvedRefresh = null; });
+    if (isPaused(`The cluster is ${status.health} now.`)) return;
+    unresolvedRefresh ??= refreshUnresolved(status).finally(() => { unresolvedRefresh = null; });
     updateChildren(overview, createOverview(status));
     triggers.setRows(status.triggers.sort((a, b) =>
       b.accepted_per_s + b.refused_per_s - a.accepted_per_s - a.refused_per_s || b.accepted + b.refused - a.accepted - a.refused),
@@ -128,6 +139,6 @@ export async function showClusterPage(container) {
     shards.setRows(listShardRows(status));
   };
   await refreshStatus();
-  container.replaceChildren(overview, createElement('div.columns', {}, triggers.element, unresolved.element), hosts.element, coordinators.element, shards.element);
+  container.replaceChildren(content);
   repeatRefresh(() => REFRESH_INTERVAL_MS, refreshStatus);
 }

@@ -8,7 +8,7 @@ import { TableCard } from './table.js';
 
 /** @template Row @param {string} title @param {(row: Row) => string} getText @returns {Column<Row>} */
 function createTextColumn(title, getText) {
-  return { title, getSortKey: getText, render: (row) => getText(row) || '–' };
+  return { title, isFreeText: true, getSortKey: getText, render: (row) => getText(row) || '–' };
 }
 
 /**
@@ -35,6 +35,7 @@ export function createTriggerTable() {
   const columns = [
     {
       title: 'Name',
+      isFreeText: true,
       getSortKey: ({ name }) => name,
       render: ({ name }) => (name === '(other)' ? 'Names past the limit of the counters'
         : createElement('a', { href: `/?${new URLSearchParams({ trigger: quoteValue(name) })}` }, name)),
@@ -54,6 +55,7 @@ export function createUnresolvedTable() {
   const columns = [
     {
       title: 'Destination or service',
+      isFreeText: true,
       getSortKey: (entry) => entry.name,
       render: (entry) => createElement('a', { href: `/traces/${entry.example_trace_id}` }, entry.name || '(unknown)'),
     },
@@ -80,7 +82,7 @@ export function createHostTable() {
     createNumberColumn('History', (host) => host.connected && host.history_s,
       (seconds, host) => [!host.wrapped && createElement('span.muted', {}, 'not full · '), formatDuration(1000 * seconds)]),
     createNumberColumn('Last heard', (host) => host.last_heard_at !== undefined && Date.parse(host.last_heard_at), formatTimeOfDay),
-    { title: 'Services', getSortKey: (host) => host.services[0] ?? '', render: (host) => formatList(host.services, 3) },
+    { title: 'Services', isFreeText: true, getSortKey: (host) => host.services[0] ?? '', render: (host) => formatList(host.services, 3) },
     createNumberColumn('Pins', (host) => host.connected && host.pin_count),
     createNumberColumn('Pinned', (host) => host.connected && host.pinned_bytes, (bytes) => `${formatCount(bytes / 1e6)} MB`),
     createNumberColumn('Pin pressure', (host) => host.connected && host.pin_pressure, createMeter),
@@ -104,7 +106,7 @@ export function createCoordinatorTable() {
   /** @type {Column<CoordinatorStatus>[]} */
   const columns = [
     createTextColumn('Name', (node) => node.name),
-    { title: 'State', getSortKey: (node) => Number(node.reachable) + Number(node.ready), render: describeCoordinator },
+    { title: 'State', isFreeText: true, getSortKey: (node) => Number(node.reachable) + Number(node.ready), render: describeCoordinator },
     createTextColumn('Address', (node) => node.address),
     createTextColumn('Zone', (node) => node.zone ?? ''),
     createTextColumn('Version', (node) => node.version),

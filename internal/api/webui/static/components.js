@@ -1,6 +1,6 @@
 // Small parts that several pages show.
 
-import { createElement } from './dom.js';
+import { createElement, updateChildren } from './dom.js';
 
 /** @param {string} text @param {Severity} severity */
 export function createBadge(text, severity = 'neutral') {
@@ -22,6 +22,23 @@ export function createFigures(entries) {
 /** @param {Severity} severity @param {string} title @param {Child[]} content */
 export function createNotice(severity, title, ...content) {
   return createElement(`section.notice.${severity}`, {}, createElement('h2', {}, title), content);
+}
+
+/**
+ * Returns a function that reports whether an update must be skipped, and says so on the page: a link must not move or change
+ * its target while the user is about to follow it.
+ * @param {HTMLElement} container Gets the notice.
+ * @param {() => Element | null} findActiveLink
+ * @param {string} title
+ */
+export function createPauseCheck(container, findActiveLink, title) {
+  const notice = container.appendChild(createElement('div.pause-notice', { role: 'status' }));
+  /** @param {Child} content What the user must know without the update. */
+  return (content = null) => {
+    const isPaused = findActiveLink() !== null;
+    updateChildren(notice, isPaused && createNotice('warning', title, content));
+    return isPaused;
+  };
 }
 
 /** @param {string} title @param {Child[]} content */

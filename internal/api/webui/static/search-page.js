@@ -1,7 +1,7 @@
 // The results of a search. They refresh by themselves.
 
 import { callAPI, createErrorNotice, hasStatus, repeatRefresh, retryWhileUnavailable } from './api.js';
-import { createBadge, createNotice, createStatusBadge } from './components.js';
+import { createBadge, createNotice, createPauseCheck, createStatusBadge } from './components.js';
 import { createElement, updateChildren } from './dom.js';
 import { createDurationPlot } from './duration-plot.js';
 import { formatCount, formatDuration, formatList, formatRootName, formatTime } from './format.js';
@@ -56,13 +56,11 @@ export async function showSearchPage(container) {
   const fields = new URLSearchParams(location.search);
   showSearchForm(container, fields);
   const results = container.appendChild(createElement('div.stack', {}, createElement('p.empty', {}, 'Searching…')));
-  const pauseNotice = container.appendChild(createElement('div.pause-notice', { role: 'status' }));
-  /** A link must not change its target while the user is about to follow it. */
+  const isPaused = createPauseCheck(container, () => results.querySelector('a:hover, a:focus-visible'),
+    'Updates are paused while the pointer or the focus is on a result');
   const refreshResults = async () => {
     const content = createResults(await callAPI(`traces?${buildQuery(fields)}`), fields);
-    const isPaused = results.querySelector('a:hover, a:focus-visible') !== null;
-    updateChildren(pauseNotice, isPaused && createNotice('warning', 'Updates are paused while the pointer or the focus is on a result'));
-    if (!isPaused) updateChildren(results, content);
+    if (!isPaused()) updateChildren(results, content);
   };
   await retryWhileUnavailable(async () => {
     await refreshResults();

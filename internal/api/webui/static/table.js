@@ -12,7 +12,8 @@ export function compareKeys(a, b) {
 
 /** @template Row @param {'th' | 'td'} tag @param {Column<Row>} column @param {Child} content */
 function createCell(tag, column, content) {
-  return createElement(column.isNumber ? `${tag}.number` : tag, {}, content);
+  if (column.isNumber) return createElement(`${tag}.number`, {}, content);
+  return createElement(column.isFreeText ? `${tag}.free-text` : tag, {}, content);
 }
 
 /** @template Row @param {Column<Row>[]} columns @param {Row[]} rows @param {(column: Column<Row>) => HTMLElement} createHeader */

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
@@ -99,6 +100,16 @@ func (tab Tab) SetValue(selector, value string) {
 func (tab Tab) ClickElement(selector string) {
 	tab.t.Helper()
 	tab.WaitUntil(fmt.Sprintf("document.querySelector(%q).click(), true", selector))
+}
+
+// MovePointer moves the mouse to the centre of an element's first line.
+func (tab Tab) MovePointer(selector string) {
+	tab.t.Helper()
+	tab.WaitUntil(fmt.Sprintf("document.querySelector(%q).scrollIntoView({block: 'nearest'}), true", selector))
+	centre, err := chromedp.Run(tab.ctx, chromedp.Evaluate[[2]float64](fmt.Sprintf(
+		"(({x, y, width, height}) => [x + width / 2, y + height / 2])(document.querySelector(%q).getClientRects()[0])", selector)))
+	require.NoError(tab.t, err)
+	tab.runAction(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, centre[0], centre[1]))
 }
 
 // WaitForText waits until an element that matches selector contains expected.
