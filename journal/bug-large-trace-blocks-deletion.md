@@ -8,5 +8,6 @@
 - **Test:** `TestRefusalOfALargeTraceNamesIt`, `TestDeletionListsAnUnreadableTraceAsAPossibleMatch`, `TestJaegerSearchListsATraceThatDoesNotFitInMemory`.
 - **Cost:** A large trace that only lacks memory for 5 s is treated in the same way. The deletion reads the traces before it in its batch twice.
 
-**Open:** the trace itself gets 429 until `--memory-limit` is raised, and so does a search that must [read its spans](../docs/api.md#errors-and-durations-of-a-service). It can be deleted by ID. A fix needs a
-lookup that returns a trace in parts, which was not attempted. The expected failure is `unreadable_large_trace.py`.
+**The trace itself** got 429 until `--memory-limit` was raised. A read that needs over two fifths of the limit now takes the trace in parts, as the export does. A coordinator without a replica asks for each part over one stream, so
+the replica locates the parts once. With a limit of 128 MB, reading 100 MB of spans peaked at 72 MB on a replica and 55 MB on the coordinator that forwarded it (`TestTraceNearTheMemoryLimitIsReadInParts`).
+Such a read passes over the stored bytes three or four times. One span with more elements than the limit can convert is still refused in the JSON formats, and readable through the batch endpoint.

@@ -9,4 +9,5 @@
 - **Empty disk:** Such a member has no record, and 8 of 24 accepted traces were unreadable afterwards. It now takes its first cluster state, polled or pushed, only from a member that uses the same store, by that member's
   record if it has one. The same run then had no unreadable trace, with another prefix and with `--store replicated`. `TestMemberWithAnEmptyDiskAndAnotherStoreTakesNoState` shows it.
   That costs one request before the first state, and one optional field in each of two messages. A member of an earlier release reports no location, so its state is taken unchecked.
-- **Open:** A member that keeps its disk but has no record yet, as in an upgrade, is not checked. No fix of that was attempted. test/knownissues has an expected failure.
+- **No record yet:** A member that keeps its disk but has no record, as in an upgrade, now writes nothing, is not ready and leads nothing until it has evidence. In order of strength, that is a member's record, an object of the
+  oldest pack of one of its shards, or, in an empty store, the flags of most members that answer. The flags alone would pass an upgrade with the same wrong prefix everywhere. `TestMemberWithoutARecordRefusesAnotherPrefix` has the three cases.

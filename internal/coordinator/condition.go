@@ -32,7 +32,7 @@ func (n *Node) followCondition(ctx context.Context) {
 		n.cluster.SetCondition(raftgroup.Condition{
 			SlowNetwork: n.hub.IsNodeSlow(n.cluster.GetSelf().Name),
 			Loaded:      utilization >= loadedUtilization || n.getMeanShardLoad() >= loadedShardLoad,
-			FailedStore: errors.Is(indexErr, store.ErrIndexWrite) || errors.Is(indexErr, store.ErrIndexRebuild),
+			FailedStore: errors.Is(indexErr, store.ErrIndexWrite) || errors.Is(indexErr, store.ErrIndexRebuild) || n.store.CheckLocation() != nil,
 		})
 	}
 }

@@ -48,6 +48,8 @@ type forwardedRequest[Request any] struct {
 func (n *Node) registerPeerHandlers(mux *http.ServeMux) {
 	triggerOperation.register(n, mux)
 	lookupOperation.register(n, mux)
+	locateOperation.register(n, mux)
+	mux.HandleFunc(partsPath, n.serveParts)
 	searchOperation.register(n, mux)
 	termsOperation.register(n, mux)
 	endPositionOperation.register(n, mux)

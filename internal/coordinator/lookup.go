@@ -46,12 +46,14 @@ func (r *replica) lookUpTraces(ctx context.Context, request lookupRequest) (look
 	}
 	for count := int64(len(request.IDs)); ; {
 		var neededBytes atomic.Int64
-		traces, err := r.getTraces(ctx, request.IDs[:count], func(byteCount int64) error {
+		reserve := func(byteCount int64) error {
 			if neededBytes.Add(byteCount) > request.MaxBytes {
 				return errLookupTooLarge
 			}
 			return nil
-		})
+		}
+		ids := request.IDs[:count]
+		traces, err := r.getTraces(ids, func() ([][]model.Revision, error) { return r.store.LookupWithin(ctx, ids, reserve) })
 		switch {
 		case !errors.Is(err, errLookupTooLarge):
 			return lookupResponse{Traces: traces}, err
@@ -63,14 +65,14 @@ func (r *replica) lookUpTraces(ctx context.Context, request lookupRequest) (look
 }
 
 // getTraces reads the pending triggers before the store, so a trace that finishes in between is in both, not neither.
-func (r *replica) getTraces(ctx context.Context, ids []model.TraceID, reserve func(int64) error) ([]model.StoredTrace, error) {
+func (r *replica) getTraces(ids []model.TraceID, lookUpRevisions func() ([][]model.Revision, error)) ([]model.StoredTrace, error) {
 	traces, salvageErr := make([]model.StoredTrace, len(ids)), r.checkSalvageFinished()
 	for i, id := range ids {
 		if !r.store.IsDeleted(id) {
 			traces[i].Pending = r.GetTriggers(id)
 		}
 	}
-	revisions, err := r.store.LookupWithin(ctx, ids, reserve)
+	revisions, err := lookUpRevisions()
 	if err != nil {
 		return nil, err
 	}
@@ -159,6 +161,9 @@ func (n *Node) fillQueues(ctx context.Context, queues []lookupQueue, maxResponse
 func (n *Node) visitLargeTrace(
 	ctx context.Context, shard int, id model.TraceID, byteCount int64, visit func(model.TraceID, model.StoredTrace) error,
 ) (neededBytes int64, err error) {
+	if n.mustReadInParts(byteCount) {
+		return 0, n.visitTraceInParts(ctx, partsRequest{shard, id}, visit)
+	}
 	release, err := n.reserveMemory(ctx, byteCount)
 	if err != nil {
 		return 0, &model.TraceMemoryError{TraceID: id, Cause: err}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,8 +11,12 @@ import (
 )
 
 func TestRefusalOfALargeTraceNamesIt(t *testing.T) {
-	node, id := &Node{config: Config{Budget: budget.New(128 << 20)}}, model.TraceID{1}
-	_, err := node.visitLargeTrace(t.Context(), 0, id, 1<<30, nil)
-	require.ErrorIs(t, err, budget.ErrExhausted)
-	require.ErrorContains(t, err, id.String())
+	node, id := &Node{config: Config{Budget: budget.New(64 << 10)}}, model.TraceID{1} // The heap alone exceeds that.
+	ctx, cancel := context.WithCancel(t.Context()) // Ends the wait for memory.
+	cancel()
+	for _, byteCount := range []int64{20 << 10, 1 << 30} { // At once, and in parts.
+		_, err := node.visitLargeTrace(ctx, 0, id, byteCount, nil)
+		require.ErrorIs(t, err, budget.ErrExhausted)
+		require.ErrorContains(t, err, id.String())
+	}
 }

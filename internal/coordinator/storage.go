@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
@@ -121,4 +122,26 @@ func (h replicaHost) ConfirmStoreLocation(ctx context.Context) bool {
 		}
 	}
 	return hasReplica
+}
+
+// PollStoreLocation implements store.Coordinator.
+func (h replicaHost) PollStoreLocation(ctx context.Context) (store.LocationPoll, error) {
+	poll, err := h.node.cluster.PollStoreLocation(ctx)
+	return store.LocationPoll(poll), err
+}
+
+// WaitForAnyCatalog implements store.Coordinator.
+func (h replicaHost) WaitForAnyCatalog(ctx context.Context) (err error) {
+	for shardIndex, names := range h.node.cluster.GetTopology().Shards {
+		if !slices.Contains(names, h.node.cluster.GetSelf().Name) {
+			continue
+		}
+		replica := h.node.getReplica(shardIndex)
+		if replica == nil || !replica.group.GetStatus().Ready {
+			err = fmt.Errorf("the replica of shard %d is not ready", shardIndex)
+		} else if err = replica.group.WaitForReadIndex(ctx); err == nil {
+			return nil
+		}
+	}
+	return err
 }

@@ -94,7 +94,8 @@ func (s *Shard) ListBackupPacks(ctx context.Context) (log BackupLog, err error) 
 			for _, page := range deletedPages[pack.ID] {
 				deletedBytes += int64(page.location.Length)
 			}
-			log.Packs = append(log.Packs, BackupPack{pack.ID, pack.Position, pack.Length, pack.GetSize(), deletedBytes + laterLostBytes, getLossVersion(pack, damagedBlobs)})
+			version := deletedBytes + laterLostBytes + getPlaceholderVersion(state, pack)
+			log.Packs = append(log.Packs, BackupPack{pack.ID, pack.Position, pack.Length, pack.GetSize(), version, getLossVersion(pack, damagedBlobs)})
 		}
 		return err
 	})
@@ -184,7 +185,13 @@ func (s *Shard) readSegments(
 	offset = extent.Start
 	for count := 0; offset < extent.End && size < maxChunkBytes && count < maxChunkSegmentCount; count++ {
 		if absent, isAbsent := pack.FindAbsentSegments(offset); isAbsent {
-			offset = min(absent.End, extent.End)
+			absent = catalog.Extent{Start: offset, End: min(absent.End, extent.End)}
+			placeholders, err := s.listPlaceholders(ctx, &reader, pack, absent)
+			if err != nil {
+				return nil, 0, err
+			}
+			traces = append(traces, placeholders...)
+			offset = absent.End
 			continue
 		}
 		var pages []segment.Page

@@ -288,6 +288,12 @@ func (r *testReplica) ConfirmStoreLocation(context.Context) bool {
 	return !r.cluster.isLocationDisputed.Load()
 }
 
+func (*testReplica) PollStoreLocation(context.Context) (LocationPoll, error) {
+	return LocationPoll{IsRecorded: true}, nil
+}
+
+func (*testReplica) WaitForAnyCatalog(context.Context) error { return nil }
+
 func (r *testReplica) FetchTombstones(ctx context.Context) ([]catalog.Tombstone, error) {
 	return r.node.ListDeletionsInBucket(ctx, "test")
 }

@@ -114,7 +114,8 @@ func (c *historyCluster) buildRevision(id model.TraceID, previous []model.Revisi
 // storeSpan writes one segment, and returns the record of its loss.
 func (c *historyCluster) storeSpan(id model.TraceID, span, gapHost string, isFinished bool) catalog.Loss {
 	c.storeSegments(1, c.buildRevision(id, c.readRevisions(id), span, gapHost, isFinished))
-	return catalog.Loss{Pack: c.builder.GetEncoded().Pack, Extent: c.builder.GetEncoded().GetExtent(), Fingerprints: []model.Fingerprint{id.Fingerprint()}}
+	written, ids := c.builder.GetEncoded(), []model.TraceID{id}
+	return catalog.Loss{Pack: written.Pack, Extent: written.GetExtent(), Fingerprints: listFingerprints(ids), TraceIDs: ids}
 }
 
 // loseSegment records a loss. It erases the pages too, because a reader uses the valid bytes of a lost segment.
@@ -241,9 +242,8 @@ func runRandomHistory(t *testing.T, clusters [2]*historyCluster, seed uint64) {
 		}
 		saveBackup := func(isCollecting bool) {
 			content := newTraceModel()
-			if content.mayHaveLoss = isCollecting; len(expected.listHeldSpans()) > 0 {
-				content.addModel(expected)
-			}
+			content.mayHaveLoss = isCollecting
+			content.addModel(expected)
 			backups = append(backups, savedBackup{cluster.createBackup(), content})
 		}
 		operation := []string{"span", "span", "gap", "carry", "collect", "backup", "backup", "restore", "restore", "restore", "lose"}[random.IntN(10+int(seed%2))]

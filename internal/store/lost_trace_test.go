@@ -32,7 +32,7 @@ func TestLostTraceThatOnlyTheIndexListsIsReadAndFound(t *testing.T) {
 	t.Parallel()
 	cluster := startHistoryCluster(t, new(int64))
 	loss := cluster.storeAndLoseOpenPack()
-	loss.Fingerprints = nil // As for more than maxLossFingerprints traces.
+	loss.Fingerprints = nil // As for more than maxLossTraceCount traces.
 	cluster.commit(catalog.EncodeLoss(loss))
 	require.Equal(t, "incomplete [] [store]", cluster.describeHistory(historyTraceID))
 	require.Equal(t, "absent", cluster.describeHistory(model.TraceID{0xff}))
@@ -98,15 +98,48 @@ func TestPurgeRemovesALostSegmentThatTheLeaderHasNotIndexed(t *testing.T) {
 }
 
 func TestBackupKeepsATraceThatHasLostAllRevisions(t *testing.T) {
-	isControl := testutil.StartKnownIssue(t)
+	t.Parallel()
 	source, target := startHistoryClusters(t)
-	if isControl {
-		source.storeSpan(historyTraceID, "a", "", true)
-	} else {
-		source.commit(catalog.EncodeLoss(source.storeAndLoseOpenPack()))
-	}
+	loss := source.storeAndLoseOpenPack()
+	loss.TraceIDs = nil // As an earlier release records it.
+	source.commit(catalog.EncodeLoss(loss))
 	expected := source.describeHistory(historyTraceID)
 	require.NotEqual(t, "absent", expected)
-	target.restoreBackup(source.createBackup())
-	require.Equal(t, expected, target.describeHistory(historyTraceID), testutil.KnownIssue)
+	directory := source.createBackup()
+	require.Equal(t, 1, target.restoreBackup(directory).AddedTraces)
+	require.Equal(t, expected, target.describeHistory(historyTraceID))
+	repeated := target.restoreBackup(directory)
+	require.Zero(t, repeated.AddedTraces+repeated.RepairedTraces)
+}
+
+// No index lists the trace here, so the backup depends on the catalog.
+func TestIntactBackupReplacesThePlaceholderOfALostTrace(t *testing.T) {
+	t.Parallel()
+	source := startHistoryCluster(t, new(int64))
+	loss := source.storeSpan(historyTraceID, "a", "", true)
+	intact := source.createBackup()
+	source.waitForEqualPackFiles()
+	for _, replica := range source.replicas {
+		replica.stop()
+		require.NoError(t, os.RemoveAll(replica.directory))
+	}
+	source.commit(catalog.EncodeLoss(loss))
+	for _, replica := range source.replicas {
+		replica.start()
+	}
+	source.electLeader(0)
+	damaged := source.createBackup()
+
+	for _, directories := range [][2]string{{damaged, intact}, {intact, damaged}} {
+		target := startHistoryCluster(t, source.clock)
+		target.restoreBackup(directories[0])
+		target.restoreBackup(directories[1])
+		require.Equal(t, "incomplete [a] [store]", target.describeHistory(historyTraceID))
+		revisions := target.readRevisions(historyTraceID)
+		require.False(t, revisions[len(revisions)-1].Header.ConfirmedLoss)
+	}
+	for _, directory := range []string{damaged, intact, damaged} { // The source knows that intact covers the loss.
+		source.restoreBackup(directory)
+	}
+	require.Equal(t, "complete [a] []", source.describeHistory(historyTraceID))
 }

@@ -59,6 +59,10 @@ type Coordinator interface {
 	FetchTombstones(ctx context.Context) ([]catalog.Tombstone, error)
 	// ConfirmStoreLocation reports whether every member has this node's bucket and prefix, and this node's catalogs are current.
 	ConfirmStoreLocation(ctx context.Context) bool
+	// PollStoreLocation fails if a member has recorded another bucket or prefix, or the node belongs to no cluster.
+	PollStoreLocation(ctx context.Context) (LocationPoll, error)
+	// WaitForAnyCatalog returns nil once one of this node's catalogs is current, or if it is to have none. It follows PollStoreLocation.
+	WaitForAnyCatalog(ctx context.Context) error
 }
 
 // Node holds what the shards of one coordinator share.
@@ -114,6 +118,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 		}
 		node.bucket.LimitMemory(config.MemoryLimitBytes / bucketMemoryDivisor)
 		node.access.failure.Store(&errAccessUnchecked)
+		node.access.locationFailure.Store(&errLocationUnchecked)
 	}
 	mux.Handle(pathPrefix+"{log}/", transport.RequireRole(transport.RoleCoordinator, http.HandlerFunc(node.routeRequest)))
 	return node, nil
@@ -139,6 +144,10 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 		return nil
 	}
 	if node.bucket != nil {
+		if node.GetUsedLocation() != "" { // OpenShard compares it with the flags.
+			node.access.locationFailure.Store(nil)
+		}
+		node.startPeriodicTask("verify bucket location", node.maintenanceInterval, nil, node.verifyLocation)
 		node.startPeriodicTask("check bucket access", node.maintenanceInterval, nil, node.checkBucketAccess)
 		node.startPeriodicTask("log deletions in bucket", node.maintenanceInterval, nil, node.retryDeletionUploads)
 		node.startPeriodicTask("record bucket location", node.maintenanceInterval, nil, node.recordLocation)
@@ -156,7 +165,7 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 // readiness of its replicas, is nil. Otherwise it returns the reason that an operator should address first.
 func (node *Node) CheckReady(replicaErr error) error {
 	if node.bucket != nil {
-		return cmp.Or(node.CheckBackend(), replicaErr, node.CheckIndexes())
+		return cmp.Or(node.checkAccess(), replicaErr, node.CheckLocation(), node.CheckIndexes())
 	}
 	return cmp.Or(node.holders.CheckRemoved(), replicaErr, node.CheckIndexes(), node.holders.CheckReady())
 }

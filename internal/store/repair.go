@@ -64,6 +64,8 @@ func (m *historyMerger) mergeTrace(ctx context.Context, trace *tracePages, impor
 	switch {
 	case len(stored) == 0 && imported[0].Header.Revision > 1 && !hasImportedLoss: // It had expired in the source.
 		return nil
+	case hasOnlyPlaceholders(imported) && (trace.lostRevision != nil || hasOnlyPlaceholders(stored) || isOwnBackup && len(stored) > 0):
+		return nil // This cluster records the loss, or has repaired it.
 	case !hasStoredLoss && (isOwnBackup || !hasImportedLoss) && history.ContainsAll(stored, imported):
 		return nil
 	case isPending, !m.options.IsRepair && (hasStoredLoss || hasLostSegment || hasImportedLoss && len(stored) > 0):
@@ -124,8 +126,11 @@ func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revis
 	lostPosition, isUncovered, isListed := state.LocateLostRevision(id, catalog.Extent{Start: coveredPosition, End: state.EndPosition})
 	// A loss that starts within the backup may list the trace only for a revision that the backup has.
 	uncoveredLoss := history.NewLoss(isUncovered, isListed && lostPosition >= coveredPosition)
-	if hasLostSegment, _ := state.FindLostRevision(id, 0); hasLostSegment && coveredPosition > 0 && err == nil {
+	if hasLostSegment, _ := state.FindLostRevision(id, 0); hasLostSegment && coveredPosition > 0 && !hasOnlyPlaceholders(stored) && err == nil {
 		retained, _, err = history.ExtractSegmentLoss(stored)
+	}
+	if err == nil {
+		retained, imported, err = absorbPlaceholders(retained, imported)
 	}
 	if err != nil {
 		return err

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"bytes"
 	"context"
-	"slices"
 	"sort"
 	"time"
 
@@ -117,8 +115,7 @@ func (s *Shard) limitExpiryForExport(startPosition int64) int64 {
 				return err
 			}
 		}
-		slices.SortFunc(ids, func(a, b model.TraceID) int { return bytes.Compare(a[:], b[:]) })
-		ids = slices.Compact(ids)
+		ids = sortDistinctIDs(ids)
 		locations, err := s.index.FindPages(state, ids)
 		for rank, pages := range locations {
 			if len(pages) > 0 && pages[0].Position < startPosition {

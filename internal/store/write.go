@@ -34,6 +34,9 @@ func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segme
 		err = s.allocator.assignLocation(ctx, term, sequence, encoded)
 	}
 	if err == nil {
+		err = s.node.CheckLocation()
+	}
+	if err == nil {
 		err = s.backend.Write(ctx, encoded)
 	}
 	if err != nil {

@@ -27,6 +27,8 @@ type nodeIdentity struct {
 	StoreLocation string        `json:"store_location,omitempty"` // Empty for an earlier release.
 	// UsedStoreLocation is the result of Cluster.getUsedStoreLocation.
 	UsedStoreLocation string `json:"used_store_location,omitempty"`
+	// HasStoreRecord says that UsedStoreLocation is from the data directory, and not from the flags.
+	HasStoreRecord bool `json:"has_store_record,omitempty"`
 }
 
 // checkStoreLocation fails for a node that could not read what this one stores.
@@ -70,8 +72,35 @@ func (c *Cluster) ConfirmStoreLocation(ctx context.Context) bool {
 	})
 }
 
+// LocationPoll compares this node's store location with those of the members that answer.
+type LocationPoll struct {
+	IsRecorded  bool // A member has recorded this location.
+	HasMajority bool // More than half of the answers have it.
+}
+
+// PollStoreLocation fails if a member has recorded another location.
+func (c *Cluster) PollStoreLocation(ctx context.Context) (poll LocationPoll, err error) {
+	topology := c.GetTopology()
+	if topology == nil {
+		return poll, fmt.Errorf("%w: this coordinator belongs to no cluster yet", ErrUnavailable)
+	}
+	identities, _ := callNodes[nodeIdentity](ctx, requestTimeout, c, topology.listAddresses(), identityPath, struct{}{}) // Silent members do not count.
+	equalCount := 0
+	for _, identity := range identities {
+		if identity.UsedStoreLocation == c.config.StoreLocation {
+			equalCount++
+			poll.IsRecorded = poll.IsRecorded || identity.HasStoreRecord
+		} else if identity.HasStoreRecord {
+			return LocationPoll{}, fmt.Errorf("coordinator %s has used %s", identity.Node.Name, identity.UsedStoreLocation)
+		}
+	}
+	poll.HasMajority = 2*equalCount > len(identities)
+	return poll, nil
+}
+
 func (c *Cluster) serveIdentity(context.Context, struct{}) (nodeIdentity, error) {
 	identity := nodeIdentity{Node: c.GetSelf(), Build: c.GetBuild(), StoreLocation: c.config.StoreLocation, UsedStoreLocation: c.getUsedStoreLocation()}
+	identity.HasStoreRecord = c.config.GetUsedStoreLocation != nil && c.config.GetUsedStoreLocation() != ""
 	if topology := c.GetTopology(); topology != nil {
 		identity.ClusterID = topology.ClusterID
 	}

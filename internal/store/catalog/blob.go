@@ -72,9 +72,15 @@ func (blob Blob) IsLost(stripe, dataRange Extent) bool {
 // EncodeCloseBlobs returns the command that closes every blob with an ID below limit. No Append to one may follow it.
 func EncodeCloseBlobs(limit BlobID) []byte { return appendPackID(encodeCommand(kindCloseBlobs), limit) }
 
-// EncodeReplaceBlob returns the command that replaces the description of a closed blob. It has no effect unless
-// blob.Generation is one more than the current one.
-func EncodeReplaceBlob(blob Blob) []byte { return appendBlob(encodeCommand(kindReplaceBlob), blob) }
+// EncodeReplaceBlob returns the command that replaces the descriptions of closed blobs. It skips one whose Generation is not one
+// more than the current one. Each command copies the list of blobs, so a repair commits many at once.
+func EncodeReplaceBlob(blobs ...Blob) []byte {
+	command := encodeCommand(kindReplaceBlob)
+	for _, blob := range blobs {
+		command = appendBlob(command, blob)
+	}
+	return command
+}
 
 // EncodeBlobLoss returns the command that sets IsLossAccepted of closed blobs.
 func EncodeBlobLoss(ids []BlobID) []byte {
@@ -131,33 +137,66 @@ func (c *Catalog) appendStripe(stripe Stripe, layout Layout) error {
 }
 
 func (c *Catalog) closeBlobs(limit BlobID) {
-	if limit.Compare(c.ClosedBlobLimit) > 0 {
-		count, _ := findBlobIndex(c.OpenBlobs, limit)
-		c.ClosedBlobLimit, c.ClosedBlobs, c.OpenBlobs = limit, append(c.ClosedBlobs, c.OpenBlobs[:count]...), c.OpenBlobs[count:]
-		c.expireBlobs()
+	if limit.Compare(c.ClosedBlobLimit) <= 0 {
+		return
+	}
+	count, _ := findBlobIndex(c.OpenBlobs, limit)
+	for _, blob := range c.OpenBlobs[:count] {
+		if blob.EndPosition > c.StartPosition {
+			c.ClosedBlobs = append(c.ClosedBlobs, blob)
+			c.addBlobLoss(&blob, 1)
+		}
+	}
+	c.ClosedBlobLimit = limit
+	c.OpenBlobs = c.OpenBlobs[count:]
+}
+
+// addBlobLoss updates the sums over ClosedBlobs. sign is 1 for a blob that joins them, and -1 for one that leaves.
+func (c *Catalog) addBlobLoss(blob *Blob, sign int) {
+	c.lostBlobBytes += int64(sign) * blob.Lost.CountBytes()
+	if blob.IsLossAccepted {
+		c.acceptedLossCount += sign
 	}
 }
 
+// expireBlobs copies the list only if concurrent writes have made a blob end before its predecessor.
 func (c *Catalog) expireBlobs() {
 	isExpired := func(blob Blob) bool { return blob.EndPosition <= c.StartPosition }
-	if slices.ContainsFunc(c.ClosedBlobs, isExpired) {
+	expiredCount := 0
+	for index := range c.ClosedBlobs {
+		if blob := &c.ClosedBlobs[index]; blob.EndPosition <= c.StartPosition {
+			c.addBlobLoss(blob, -1)
+			expiredCount++
+		}
+	}
+	for expiredCount > 0 && isExpired(c.ClosedBlobs[0]) {
+		c.ClosedBlobs = c.ClosedBlobs[1:]
+		expiredCount--
+	}
+	if expiredCount > 0 {
 		c.ClosedBlobs = slices.DeleteFunc(slices.Clone(c.ClosedBlobs), isExpired)
 	}
 }
 
-func (c *Catalog) replaceBlob(blob Blob) {
-	if index, found := findBlobIndex(c.ClosedBlobs, blob.ID); found && c.ClosedBlobs[index].Generation+1 == blob.Generation {
-		c.ClosedBlobs = slices.Clone(c.ClosedBlobs)
-		c.ClosedBlobs[index] = blob
-		c.RewriteCount++
+func (c *Catalog) replaceBlobs(reader *codec.Reader) {
+	c.ClosedBlobs = slices.Clone(c.ClosedBlobs)
+	for reader.HasMore() {
+		blob := readBlob(reader)
+		if index, found := findBlobIndex(c.ClosedBlobs, blob.ID); found && c.ClosedBlobs[index].Generation+1 == blob.Generation {
+			c.addBlobLoss(&c.ClosedBlobs[index], -1)
+			c.addBlobLoss(&blob, 1)
+			c.ClosedBlobs[index] = blob
+			c.RewriteCount++
+		}
 	}
 }
 
 func (c *Catalog) acceptBlobLoss(reader *codec.Reader) {
 	c.ClosedBlobs = slices.Clone(c.ClosedBlobs)
 	for reader.HasMore() {
-		if index, found := findBlobIndex(c.ClosedBlobs, readPackID(reader)); found {
+		if index, found := findBlobIndex(c.ClosedBlobs, readPackID(reader)); found && !c.ClosedBlobs[index].IsLossAccepted {
 			c.ClosedBlobs[index].IsLossAccepted = true
+			c.acceptedLossCount++
 		}
 	}
 	c.RewriteCount++

@@ -13,6 +13,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 )
@@ -78,10 +79,13 @@ type Catalog struct {
 	ExportPosition int64
 	// lossEndPosition is the end of the last lost segment that has not expired, or zero.
 	lossEndPosition int64
+	lostPackBytes   int64 // The size of all Pack.Losses.
 
 	// ClosedBlobs have IDs below ClosedBlobLimit, and OpenBlobs may still grow. Both are sorted by ID.
 	ClosedBlobs, OpenBlobs []Blob
 	ClosedBlobLimit        BlobID
+	lostBlobBytes          int64 // The size of all Blob.Lost.
+	acceptedLossCount      int   // Of the blobs with IsLossAccepted.
 	stripeBytes            int64 // The sum of Pack.StripeBytes.
 	erasedBytes            int64 // The size of all Pack.Erased.
 
@@ -102,6 +106,36 @@ func (c *Catalog) ListPacks() []Pack {
 		return slices.Clone(c.Sealed)
 	}
 	return append(slices.Clip(c.Sealed), c.Open)
+}
+
+// IteratePacks yields all packs in commit order.
+func (c *Catalog) IteratePacks() iter.Seq[Pack] {
+	return func(yield func(Pack) bool) {
+		for _, pack := range c.Sealed {
+			if !yield(pack) {
+				return
+			}
+		}
+		if c.Open.Length > 0 {
+			yield(c.Open)
+		}
+	}
+}
+
+// CountPacks includes the open pack.
+func (c *Catalog) CountPacks() int {
+	if c.Open.Length == 0 {
+		return len(c.Sealed)
+	}
+	return len(c.Sealed) + 1
+}
+
+// GetPack returns the element of ListPacks with this index.
+func (c *Catalog) GetPack(index int) Pack {
+	if index == len(c.Sealed) {
+		return c.Open
+	}
+	return c.Sealed[index]
 }
 
 // CountSealedBefore returns the number of sealed packs that end at or before position.

@@ -42,7 +42,7 @@ func listTestCommands() [][]byte {
 		EncodeAppend(Append{Pack: PackID{1, 1}, Extent: Extent{100, 150}}),
 		EncodeAppend(Append{Pack: PackID{3, 1}, Extent: Extent{0, 70}, WrittenAtUnixMicro: 9, MinAcceptedAt: 5, MaxAcceptedAt: 7}),
 		EncodeSeal(PackID{3, 1}),
-		EncodeLoss(Loss{PackID{3, 1}, Extent{0, 70}, []model.Fingerprint{7, 1 << 31}}),
+		EncodeLoss(Loss{PackID{3, 1}, Extent{0, 70}, []model.Fingerprint{7, 1 << 31}, []model.TraceID{{1}, {2}}}),
 		EncodeAppend(Append{Pack: PackID{3, 2}, Extent: Extent{0, 30}}),
 		EncodeExport(150),
 		EncodeExpire(200),

@@ -9,7 +9,7 @@ import (
 )
 
 // formatVersion is the first byte of every command and snapshot.
-const formatVersion = 2
+const formatVersion = 3
 
 // A command is the version, its kind, and uvarint arguments.
 const (
@@ -139,13 +139,13 @@ func (c *Catalog) Apply(command []byte) error {
 	case kindExpire:
 		next.expirePacks(readInteger(&reader))
 	case kindLoss:
-		next.recordLoss(readLoss(&reader))
+		next.recordLoss(readLoss(&reader, version))
 	case kindExport:
 		next.ExportPosition = max(next.ExportPosition, readInteger(&reader))
 	case kindCloseBlobs:
 		next.closeBlobs(readPackID(&reader))
 	case kindReplaceBlob:
-		next.replaceBlob(readBlob(&reader))
+		next.replaceBlobs(&reader)
 	case kindDelete:
 		next.addTombstones(&reader)
 	case kindErase:
@@ -207,6 +207,7 @@ func (c *Catalog) expirePacks(position int64) {
 		c.StartPosition = c.Sealed[0].GetEndPosition()
 		c.stripeBytes -= c.Sealed[0].StripeBytes
 		c.erasedBytes -= c.Sealed[0].Erased.CountBytes()
+		c.lostPackBytes -= c.Sealed[0].GetLostExtents().CountBytes()
 		c.Sealed = c.Sealed[1:]
 	}
 	c.expireBlobs()

@@ -14,6 +14,8 @@ type Loss struct {
 	Extent Extent
 	// Fingerprints is the sorted list of the traces with a revision in Extent. It is empty if they are unknown.
 	Fingerprints []model.Fingerprint
+	// TraceIDs lists the same traces, for a backup. It is empty in a loss that an earlier release has recorded.
+	TraceIDs []model.TraceID
 }
 
 func appendLoss(dst []byte, loss Loss) []byte {
@@ -21,13 +23,22 @@ func appendLoss(dst []byte, loss Loss) []byte {
 	for _, fingerprint := range loss.Fingerprints {
 		dst = binary.AppendUvarint(dst, uint64(fingerprint))
 	}
+	dst = appendIntegers(dst, int64(len(loss.TraceIDs)))
+	for _, id := range loss.TraceIDs {
+		dst = append(dst, id[:]...)
+	}
 	return dst
 }
 
-func readLoss(reader *codec.Reader) Loss {
+func readLoss(reader *codec.Reader, version byte) Loss {
 	loss := Loss{Pack: readPackID(reader), Extent: readExtent(reader)}
 	for range reader.ReadCount(1) {
 		loss.Fingerprints = append(loss.Fingerprints, model.Fingerprint(reader.ReadUvarint32()))
+	}
+	if version >= 3 {
+		for range reader.ReadCount(len(model.TraceID{})) {
+			loss.TraceIDs = append(loss.TraceIDs, reader.ReadTraceID())
+		}
 	}
 	return loss
 }
@@ -83,8 +94,14 @@ func (c *Catalog) LocateLostRevision(id model.TraceID, positions Extent) (lostPo
 
 // HasLoss reports whether an operator has given up any segment or part of a blob that has not expired.
 func (c *Catalog) HasLoss() bool {
-	return c.lossEndPosition > 0 || slices.ContainsFunc(c.ClosedBlobs, func(blob Blob) bool { return blob.IsLossAccepted || len(blob.Lost) > 0 })
+	return c.lossEndPosition > 0 || c.lostBlobBytes > 0 || c.HasUndeterminedLoss()
 }
+
+// HasUndeterminedLoss reports whether a blob has IsLossAccepted.
+func (c *Catalog) HasUndeterminedLoss() bool { return c.acceptedLossCount > 0 }
+
+// CountLostBytes returns the size of the segments and of the data in blobs that an operator has given up.
+func (c *Catalog) CountLostBytes() int64 { return c.lostPackBytes + c.lostBlobBytes }
 
 func (c *Catalog) recordLoss(loss Loss) {
 	pack := &c.Open
@@ -93,6 +110,7 @@ func (c *Catalog) recordLoss(loss Loss) {
 		pack = &c.Sealed[index]
 	}
 	if pack.ID == loss.Pack && loss.Extent.End <= pack.Length {
+		c.lostPackBytes += ExtentSet{loss.Extent}.Subtract(pack.GetLostExtents()).CountBytes()
 		pack.Losses = append(slices.Clip(pack.Losses), loss)
 		c.lossEndPosition = max(c.lossEndPosition, pack.Position+loss.Extent.End)
 	}

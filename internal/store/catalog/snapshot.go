@@ -68,7 +68,7 @@ func (c *Catalog) readOpenPack(reader *codec.Reader, version byte) {
 	c.Open = Pack{ID: readPackID(reader), Position: c.EndPosition, Length: int64(reader.ReadUvarint32()),
 		WrittenAtUnixMicro: readInteger(reader), MinAcceptedAt: readInteger(reader), MaxAcceptedAt: readInteger(reader)}
 	for range reader.ReadCount(minLossBytes) {
-		c.recordLoss(readLoss(reader))
+		c.recordLoss(readLoss(reader, version))
 	}
 	if version >= 2 {
 		c.Open.StripeBytes, c.Open.Erased = readInteger(reader), readExtentSet(reader)
