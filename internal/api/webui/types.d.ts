@@ -37,10 +37,13 @@ interface Span extends Attributed {
 }
 interface ResourceSpans { resource?: Attributed; scopeSpans?: { scope?: Scope; spans?: Span[] }[] }
 
-interface Missing { host: string; reason: string; confirmed: boolean; detail: string; span_id?: string; destination?: string }
+type Gap = 'none' | 'suspected' | 'confirmed';
+interface Missing { host: string; reason: string; confirmed: boolean; unverified?: boolean; detail: string; span_id?: string; destination?: string }
 interface Trace {
   trace_id: string;
   status: string;
+  gap?: Gap;
+  deferred?: boolean;
   evidence: string;
   revision: number;
   watched_until?: string;
@@ -58,7 +61,8 @@ interface Trace {
 interface Summary {
   trace_id: string;
   status: string;
-  confirmed_loss: boolean;
+  gap?: Gap;
+  deferred?: boolean;
   has_error: boolean;
   accepted_at: string;
   duration_ms: number;

@@ -1,6 +1,7 @@
 package terminal
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"strings"
@@ -9,11 +10,11 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 )
 
-const spanDurationColumn = 4
+const spanDurationColumn = 5
 
 // PrintPage writes one row per search result.
 func PrintPage(output io.Writer, page client.Page) error {
-	firstRow := []any{"TRACE ID", "TRIGGERED", "STATUS", "TRIGGERS", "DURATION", "SPANS", "HOSTS", "ROOT SPAN"}
+	firstRow := []any{"TRACE ID", "TRIGGERED", "STATUS", "GAP", "TRIGGERS", "DURATION", "SPANS", "HOSTS", "ROOT SPAN"}
 	switch {
 	case len(page.Traces) == 0 && page.NextPageToken != "":
 		firstRow = []any{"No match among the traces that the search has read so far."}
@@ -24,11 +25,9 @@ func PrintPage(output io.Writer, page client.Page) error {
 	}
 	table := NewTable(output, firstRow...)
 	for _, trace := range page.Traces {
-		if trace.ConfirmedLoss {
-			trace.Status += " (confirmed loss)"
-		}
 		row := []any{
-			trace.TraceID, trace.AcceptedAt.Local().Format(timeLayout), trace.Status, truncateText(strings.Join(trace.TriggerNames, ","), maxNameCharacters),
+			trace.TraceID, trace.AcceptedAt.Local().Format(timeLayout), trace.Status, cmp.Or(trace.Gap, "-"),
+			truncateText(strings.Join(trace.TriggerNames, ","), maxNameCharacters),
 			formatMilliseconds(trace.DurationMS), trace.SpanCount, trace.HostCount, truncateText(trace.RootService+" "+trace.RootName, maxNameCharacters),
 		}
 		if trace.SpanDurationMS != nil {

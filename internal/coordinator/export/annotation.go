@@ -69,6 +69,9 @@ func EncodeAnnotation(trace *client.Trace) []byte {
 		newAttribute("retrace.evidence", trace.Evidence),
 		newAttribute(revisionKey, strconv.Itoa(trace.Revision)),
 	}
+	if trace.Gap != "" {
+		attributes = append(attributes, newAttribute("retrace.gap", trace.Gap))
+	}
 	if !trace.FinishedAt.IsZero() {
 		attributes = append(attributes, newAttribute("retrace.finished_at", trace.FinishedAt.UTC().Format(sortableTimeLayout)))
 	}
@@ -85,15 +88,18 @@ func EncodeHostAnnotation(host string) []byte {
 }
 
 func describeMissing(hosts []client.Missing) []*commonpb.KeyValue {
-	var confirmed, unconfirmed []string
+	var confirmed, suspected, unverified []string
 	for _, missing := range hosts {
-		if entry := missing.Host + "=" + missing.Reason; missing.Confirmed {
+		switch entry := missing.Host + "=" + missing.Reason; {
+		case missing.Confirmed:
 			confirmed = append(confirmed, entry)
-		} else {
-			unconfirmed = append(unconfirmed, entry)
+		case missing.Unverified:
+			unverified = append(unverified, entry)
+		default:
+			suspected = append(suspected, entry)
 		}
 	}
-	listed := slices.Concat(confirmed, unconfirmed)[:min(len(hosts), maxListedMissingCount)]
+	listed := slices.Concat(confirmed, suspected, unverified)[:min(len(hosts), maxListedMissingCount)]
 	return []*commonpb.KeyValue{
 		newAttribute("retrace.missing", strings.Join(listed, ",")),
 		newAttribute("retrace.missing_count", strconv.Itoa(len(hosts))),

@@ -31,7 +31,7 @@ func cutAtLastFinished(revisions []model.Revision) []model.Revision {
 	return revisions
 }
 
-// addTrace adds the spans of revisions that its prefix exported lacks. If there are none, but the status or the missing
+// addTrace adds the spans of revisions that its prefix exported lacks. If there are none, but the status, the gap or the missing
 // hosts are new, it adds a status span. It skips and counts a trace that cannot be decoded.
 func (e *traceEncoder) addTrace(ctx context.Context, revisions, exported []model.Revision, position int64) error {
 	err := e.addDifference(ctx, revisions, exported, position)
@@ -62,7 +62,7 @@ func (e *traceEncoder) addDifference(ctx context.Context, revisions, exported []
 			return e.addChunk(part, e.skipSpans(chunk, &skipCount), annotation)
 		})
 	}
-	if previous != nil && previous.Status == trace.Status && slices.Equal(previous.Missing, trace.Missing) {
+	if previous != nil && previous.Status == trace.Status && previous.Gap == trace.Gap && slices.Equal(previous.Missing, trace.Missing) {
 		return nil
 	}
 	e.builder.Reset()

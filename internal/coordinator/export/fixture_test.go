@@ -60,7 +60,7 @@ func (s *testSource) addRevision(id model.TraceID, status model.Status, spanName
 		described.Gaps = []manifest.Missing{{Host: "agent-9", Reason: model.ReasonEvicted, Confirmed: true}}
 	}
 	s.histories[id] = append(s.histories[id], model.Revision{
-		Header:   model.TraceHeader{TraceID: id, Revision: uint32(len(s.histories[id]) + 1), Status: status},
+		Header:   model.TraceHeader{TraceID: id, Revision: uint32(len(s.histories[id]) + 1), Status: status, SpanCount: uint32(len(spanNames))},
 		Manifest: described.Append(nil), Data: []model.HostData{{Blocks: blocks}},
 	})
 	if status != model.StatusCollecting {

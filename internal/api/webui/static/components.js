@@ -7,10 +7,12 @@ export function createBadge(text, severity = 'neutral') {
   return createElement(`span.badge.${severity}`, {}, text);
 }
 
-/** @param {string} status @param {boolean} hasConfirmedLoss */
-export function createStatusBadge(status, hasConfirmedLoss) {
+/** A finished trace reads as its gap says, so a fault elsewhere in the fleet is no warning. @param {Summary | Trace} trace */
+export function createStatusBadge({ status, gap, deferred }) {
+  if (deferred) return createBadge('deferred');
   if (status !== 'incomplete') return createBadge(status, status === 'complete' ? 'ok' : 'neutral');
-  return hasConfirmedLoss ? createBadge('incomplete: confirmed loss', 'error') : createBadge('incomplete: unverified', 'warning');
+  if (gap === 'none') return createBadge('no gap', 'ok');
+  return gap === 'confirmed' ? createBadge('incomplete: confirmed loss', 'error') : createBadge('incomplete: suspected gap', 'warning');
 }
 
 /** @param {[label: string, value: Child][]} entries */

@@ -18,7 +18,7 @@ const SPAN_DURATION_COLUMN = { title: 'Span duration', isNumber: true, render: (
 const RESULT_COLUMNS = [
   { title: 'Trace', render: createTraceLink },
   { title: 'Trace duration', isNumber: true, render: (trace) => formatDuration(trace.duration_ms) },
-  { title: 'Status', render: (trace) => createStatusBadge(trace.status, trace.confirmed_loss) },
+  { title: 'Status', render: (trace) => [createStatusBadge(trace), createUnverifiedNote(trace)] },
   { title: 'Triggers', render: (trace) => formatList(trace.trigger_names, 3) },
   { title: 'Services', render: (trace) => formatList(trace.services, 3) },
   { title: 'Spans', isNumber: true, render: (trace) => formatCount(trace.span_count) },
@@ -33,6 +33,11 @@ function createTraceLink(trace) {
     trace.has_error && createBadge('error', 'error'),
     createElement('div.identifier', {}, trace.trace_id),
   ];
+}
+
+/** @param {Summary} trace */
+function createUnverifiedNote({ status, gap }) {
+  return status === 'incomplete' && gap === 'none' && createElement('div.footnote', {}, 'some hosts unverified');
 }
 
 /** @param {ResultPage} page @param {URLSearchParams} fields */

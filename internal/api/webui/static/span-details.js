@@ -79,7 +79,7 @@ function createGapBody(gap) {
 
 /** @param {Missing} gap */
 export function getGapTitle(gap) {
-  return gap.confirmed ? 'Confirmed loss' : 'Possible loss';
+  return gap.confirmed ? 'Confirmed loss' : 'Suspected gap';
 }
 
 /** @param {TreeNode} node @param {{onZoom: () => void, onTrigger: () => void, onClose: () => void}} handlers */

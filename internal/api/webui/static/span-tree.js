@@ -67,12 +67,12 @@ function linkSpans(groupByID) {
 
 /**
  * Links a node for each gap: above a span whose parent is absent, below a call with no callee, and otherwise below the
- * host's first span. An unverified host has no position in the request, so it gets no node.
- * @param {Missing[]} missing @param {SpanNode[]} spanNodes @param {Map<string, SpanNode[]>} groupByID
+ * host's first span or at the top level.
+ * @param {Missing[]} gaps @param {SpanNode[]} spanNodes @param {Map<string, SpanNode[]>} groupByID
  */
-function createGapNodes(missing, spanNodes, groupByID) {
+function createGapNodes(gaps, spanNodes, groupByID) {
   const nodesByHost = Map.groupBy(spanNodes, (node) => node.host);
-  return missing.filter(isGap).map((gap) => {
+  return gaps.map((gap) => {
     const anchor = (groupByID.get(gap.span_id ?? '') ?? nodesByHost.get(gap.host))?.[0] ?? null;
     /** @type {TreeNode} */
     const node = createNode({ gap, key: getGapKey(gap), host: gap.host, parent: anchor, start: anchor?.start ?? 0, duration: anchor?.duration ?? 0 });
@@ -81,9 +81,15 @@ function createGapNodes(missing, spanNodes, groupByID) {
   });
 }
 
-/** @param {Missing} entry */
-export function isGap(entry) {
-  return entry.confirmed || Boolean(entry.span_id);
+/**
+ * Returns the entries that a record refers to. A trigger is such a record if its host has no span. The other hosts are only
+ * unverified, and have no position in the request.
+ * @param {Trace} trace
+ */
+export function listGaps({ gap, missing, triggers, hosts }) {
+  /** @param {string} name */
+  const isOriginWithoutSpans = (name) => triggers.some(({ host }) => host === name) && !hosts.some(({ host }) => host === name);
+  return gap === 'none' ? [] : missing.filter((entry) => !entry.unverified || isOriginWithoutSpans(entry.host));
 }
 
 /** @param {Missing} gap */
@@ -117,7 +123,7 @@ export function buildSpanTree(trace) {
   const spanNodes = createSpanNodes(trace);
   const groupByID = Map.groupBy(spanNodes, (node) => node.span.spanId);
   linkSpans(groupByID);
-  const nodes = orderDepthFirst([...spanNodes, ...createGapNodes(trace.missing, spanNodes, groupByID)]);
+  const nodes = orderDepthFirst([...spanNodes, ...createGapNodes(listGaps(trace), spanNodes, groupByID)]);
   addTimings(nodes);
   const serviceGroups = [...Map.groupBy(spanNodes, (node) => node.service).values()];
   for (const [index, group] of serviceGroups.entries()) {

@@ -24,7 +24,7 @@ async function loadTrace(path) {
 
 /** @param {Trace | null} trace */
 function formatVersion(trace) {
-  return JSON.stringify([trace?.revision, trace?.status, trace?.triggers, trace?.missing, trace?.watched_until]);
+  return JSON.stringify([trace?.revision, trace?.status, trace?.gap, trace?.deferred, trace?.triggers, trace?.missing, trace?.watched_until]);
 }
 
 /** @param {Trace | null} trace */
@@ -36,6 +36,12 @@ function isWatched(trace) {
 function getRefreshInterval(trace) {
   if (trace?.status === 'collecting') return COLLECTING_INTERVAL_MS;
   return !trace || isWatched(trace) ? WATCHED_INTERVAL_MS : UNWATCHED_INTERVAL_MS;
+}
+
+/** @param {Trace} trace */
+function createCollectionNotice({ status, deferred }) {
+  const title = deferred ? 'The hosts have pinned the spans, and their collection is deferred' : 'Spans are still being collected';
+  return status === 'collecting' && createNotice('neutral', title, 'This page updates by itself.');
 }
 
 /** @param {string} traceID @param {() => void} onTrigger */
@@ -64,8 +70,8 @@ export async function showTracePage(container, pathSegment) {
     const tree = buildSpanTree(trace);
     updateChildren(overview,
       createSummary(trace, tree, triggerTrace),
-      trace.status === 'collecting' && createNotice('neutral', 'Spans are still being collected', 'This page updates by itself.'),
-      createMissingNotices(trace.missing, (key) => waterfall.showNode(key)));
+      createCollectionNotice(trace),
+      createMissingNotices(trace, (key) => waterfall.showNode(key)));
     waterfall.setTree(tree);
   }
 

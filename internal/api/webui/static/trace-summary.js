@@ -4,7 +4,7 @@ import { createDisclosure, createFigures, createNotice, createStatusBadge, creat
 import { createElement } from './dom.js';
 import { formatCount, formatDuration, formatList, formatRootName, formatTime } from './format.js';
 import { explainReason } from './reasons.js';
-import { getGapKey, isGap } from './span-tree.js';
+import { getGapKey, listGaps } from './span-tree.js';
 import { createTable } from './table.js';
 
 const MAX_INLINE_HOST_COUNT = 6;
@@ -41,7 +41,7 @@ export function createSummary(trace, tree, onTrigger) {
   return createElement('section.card', {},
     createElement('div.summary', {},
       createElement('div.title', {},
-        createElement('h1', {}, title, createStatusBadge(trace.status, trace.missing.some((entry) => entry.confirmed))),
+        createElement('h1', {}, title, createStatusBadge(trace)),
         createElement('div.identifier', {}, trace.trace_id)),
       createFigures([
         ['Duration', formatDuration(tree.duration)], ['Spans', formatCount(tree.spanCount)], ['Services', formatCount(tree.serviceCount)],
@@ -64,24 +64,42 @@ function createNameList(names) {
   return distinct.length > MAX_INLINE_HOST_COUNT ? createDisclosure(formatList(distinct, MAX_INLINE_HOST_COUNT), distinct.join(', ')) : distinct.join(', ');
 }
 
-/** Returns one notice for confirmed loss and one for the other entries, each with one row per reason. @param {Missing[]} missing @param {(key: string) => void} showNode */
-export function createMissingNotices(missing, showNode) {
+/** @type {Column<Missing[]>[]} */
+const MISSING_COLUMNS = [
+  { title: 'Hosts', render: (entries) => createNameList(entries.map((entry) => entry.host)) },
+  {
+    title: 'Cause',
+    render: (entries) => [explainReason(entries[0].reason).meaning, ' ', createElement('code.muted', {}, entries[0].reason),
+      createElement('div', {}, createNameList(entries.map((entry) => entry.destination ?? entry.detail)))],
+  },
+  { title: 'Remedy', render: ([entry]) => createTextWithCode(explainReason(entry.reason).remedy) },
+];
+
+/** @param {Column<Missing[]>[]} columns @param {Missing[]} entries */
+function createReasonTable(columns, entries) {
+  return createTable(columns, [...Map.groupBy(entries, (entry) => entry.reason).values()]);
+}
+
+/** @param {Missing[]} entries @param {boolean} hasGap */
+function createUnverifiedNote(entries, hasGap) {
+  const hosts = formatList([...new Set(entries.map((entry) => entry.host))], 3);
+  const title = `${hasGap ? 'Also unverified' : 'No record refers to an absent span. Unverified'}: ${hosts} cannot prove that no further span exists.`;
+  return createElement('section.card.unverified', {}, createDisclosure(title, createReasonTable(MISSING_COLUMNS, entries)));
+}
+
+/** Returns a notice for each kind of gap, and a note for the unverified hosts. @param {Trace} trace @param {(key: string) => void} showNode */
+export function createMissingNotices(trace, showNode) {
+  const gaps = new Set(listGaps(trace));
   /** @type {Column<Missing[]>[]} */
   const columns = [
-    { title: 'Hosts', render: (entries) => createNameList(entries.map((entry) => entry.host)) },
-    {
-      title: 'Cause',
-      render: (entries) => [explainReason(entries[0].reason).meaning, ' ', createElement('code.muted', {}, entries[0].reason),
-        createElement('div', {}, createNameList(entries.map((entry) => entry.destination ?? entry.detail)))],
-    },
-    { title: 'Remedy', render: ([entry]) => createTextWithCode(explainReason(entry.reason).remedy) },
-    { title: '', isNumber: true, render: ([entry]) => isGap(entry) && createElement('button', { onclick: () => showNode(getGapKey(entry)) }, 'Show') },
+    ...MISSING_COLUMNS, { title: '', isNumber: true, render: ([entry]) => createElement('button', { onclick: () => showNode(getGapKey(entry)) }, 'Show') },
   ];
   /** @param {Severity} severity @param {string} title @param {Missing[]} entries */
-  const createList = (severity, title, entries) => entries.length > 0
-    && createNotice(severity, title, createTable(columns, [...Map.groupBy(entries, (entry) => entry.reason).values()]));
+  const createGapNotice = (severity, title, entries) => entries.length > 0 && createNotice(severity, title, createReasonTable(columns, entries));
+  const unverified = trace.missing.filter((entry) => !gaps.has(entry));
   return [
-    createList('error', 'Confirmed loss: stored records prove that spans are absent', missing.filter((entry) => entry.confirmed)),
-    createList('warning', 'Unverified: nothing proves a loss here, but it cannot be ruled out', missing.filter((entry) => !entry.confirmed)),
+    createGapNotice('error', 'Confirmed loss: stored records prove that spans are absent', [...gaps].filter((entry) => entry.confirmed)),
+    createGapNotice('warning', 'Suspected gap: a record refers to something that is absent', [...gaps].filter((entry) => !entry.confirmed)),
+    unverified.length > 0 && createUnverifiedNote(unverified, trace.gap !== 'none'),
   ];
 }
