@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -44,7 +43,7 @@ func TestDrainContinuesWhileDeliveryProgresses(t *testing.T) {
 	}
 	for _, test := range cases {
 		t.Run(test.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunWithFakeClock(t, func(t *testing.T) {
 				startedAt := time.Now()
 				err := waitUntilQuiet(t.Context(), func() drainState {
 					state := drainState{processCount: test.processCount, lastRecordAge: time.Since(startedAt)}

@@ -51,7 +51,8 @@ func (keys FeedKeys) At(index int) FeedKey {
 // keys, and watches the keys for traces that arrive later.
 type Feed struct {
 	FeedHeader
-	Keys FeedKeys
+	// Keys have the class KeyReport, or KeyRenewal if IsRenewal. DeferredKeys have the class KeyDeferred.
+	Keys, DeferredKeys FeedKeys
 	// Grants replaces the shard's earlier grants. They expire after GrantDuration.
 	Grants []Grant
 	// Credit is PinRequest.Credit for each match.
@@ -90,6 +91,7 @@ type Grant struct {
 type BatchAck struct {
 	Number uint64
 	Watermark
+	RetryDelay time.Duration // See FeedAck.RetryDelay.
 	HostLoad
 }
 
@@ -130,15 +132,18 @@ type GatewayAck struct {
 type Straggler struct {
 	ConnectionID uint64
 	// Time and To are those of the last Feed of the term that the agent has acknowledged, or zero.
-	Time    time.Duration
-	To      uint64
-	Backlog time.Duration
+	Time time.Duration
+	To   uint64
+	// Backlog and RetryDelay are those of its last BatchAck.
+	Backlog, RetryDelay time.Duration
 }
 
 // FeedAck is what a BatchAck cannot say to one shard. A host sends one for each replay, and otherwise only if it has
 // coverage, matches, overwritten traces or refusals. Its ages are relative to the moment at which the host sends it.
 type FeedAck struct {
-	FeedHeader // Of the shard's latest Feed.
+	// FeedHeader is that of the shard's latest Feed that the host has received. A gateway merges consecutive sections, omits
+	// those that change only Time, and rounds Time down to milliseconds.
+	FeedHeader
 	Watermark
 
 	// Position is the host's position before that Feed. It is zero for a new buffer or another cluster. A value below From

@@ -50,11 +50,19 @@ type feedState struct {
 	historyStart summary.Time
 	shards       []shardState
 	share        pinShare
+	single       model.FeedBatch // The batch of HandleFeed.
+	// announcedCoverage is the version for which PrepareBatchAck has last marked all shards. hasRewound makes it mark them again.
+	announcedCoverage coverageVersion
+	hasRewound        bool
 }
 
 type shardState struct {
 	credit       uint32
 	sentCoverage coverageVersion
+	timedAt      summary.Time // The arrival of the latest section.
+	// classes and ack belong to the shard's section in the batch that is being handled. Otherwise classes is empty.
+	classes model.KeyClassSet
+	ack     *model.FeedAck
 }
 
 // coverageVersion identifies the content of model.FeedAck.Coverage and ExportWait.
@@ -74,44 +82,95 @@ func (b *Buffer) SetCluster(clusterID string, shardCount int) {
 		b.trailer.clusterHash = hash
 	}
 	b.feed.shards = make([]shardState, shardCount)
+	b.feed.announcedCoverage = coverageVersion{}
 	b.pins.SetShardCount(shardCount)
 	b.pins.SetBreadcrumbKey(breadcrumb.NewKey(clusterID))
 }
 
-// HandleFeed pins and watches the traces of a feed, and passes their reports to send as FlushReports does. It sets the
-// header and the position of the shard's ack, and appends to its Overwritten.
+// HandleFeed is HandleBatch for one section.
 func (b *Buffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck) {
-	shard := &b.trailer.shards[feed.Shard]
-	ack.FeedHeader, ack.Position, b.feed.shards[feed.Shard].credit = feed.FeedHeader, shard.position, feed.Credit
-	b.feed.share.addKeys(b.clock.Now, feed.Keys.Len())
+	batch := &b.feed.single
+	batch.Reset()
+	batch.Sections = append(batch.Sections, model.BatchSection{Feed: feed, Classes: batch.AddKeys(feed)})
+	b.HandleBatch(batch, send, func(uint32) *model.FeedAck { return ack })
+}
+
+// HandleBatch pins and watches the traces of a batch, and passes their reports to send as FlushReports does. For each section
+// it sets the header and the position of the shard's ack, and appends to its Overwritten.
+func (b *Buffer) HandleBatch(batch *model.FeedBatch, send func(*model.Report), getAck func(shard uint32) *model.FeedAck) {
+	for _, section := range batch.Sections {
+		state := &b.feed.shards[section.Shard]
+		state.credit = section.Credit
+		state.classes = section.Classes
+		state.ack = getAck(section.Shard)
+		state.ack.FeedHeader = section.FeedHeader
+		state.ack.Position = b.trailer.shards[section.Shard].position
+	}
+	b.feed.share.addKeys(b.clock.Now, batch.CountKeys())
 	b.prepareFilter()
-	for rest := feed.Keys; len(rest) > 0; {
+	for class := range model.KeyClassCount {
+		b.findMatches(class, batch.Keys[class])
+		b.pinMatches(class, b.getSectionHeader, send)
+	}
+	for _, section := range batch.Sections {
+		state, shard := &b.feed.shards[section.Shard], &b.trailer.shards[section.Shard]
+		if shard.position >= section.From {
+			shard.position = section.To
+		}
+		state.ack.ShardTime = shard.advanceTime(section.Time, b.clock.Now, state.timedAt.GetAge(b.clock.Now))
+		state.timedAt = b.clock.Now
+		state.classes = 0
+	}
+}
+
+// findMatches watches keys, appends their traces to b.feed.matches, and lists the overwritten ones in their acks.
+func (b *Buffer) findMatches(class model.KeyClass, keys []model.FeedKey) {
+	for len(keys) > 0 {
 		candidates := b.feed.candidates[:0]
-		for len(rest) > 0 && len(candidates) < keyBatchSize/2 {
-			size := min(len(rest), keyBatchSize*model.FeedKeyBytes)
-			candidates, rest = b.watchKeys(candidates, rest[:size]), rest[size:]
+		for len(keys) > 0 && len(candidates) < keyBatchSize/2 {
+			count := min(len(keys), keyBatchSize)
+			candidates = b.watchKeys(candidates, keys[:count])
+			keys = keys[count:]
 		}
-		for keys := range slices.Chunk(candidates, keyBatchSize) {
-			b.matchKeys(keys, ack)
+		for chunk := range slices.Chunk(candidates, keyBatchSize) {
+			b.matchKeys(class, chunk)
 		}
 	}
-	if feed.IsRenewal() { // A stored summary reports its next record without a key.
-		b.feed.matches = slices.DeleteFunc(b.feed.matches, func(id model.TraceID) bool { return b.ring.GetWatch(id) == ring.WatchStored })
-	}
-	b.pinMatches(&ack.FeedHeader, send)
-	if shard.position >= feed.From {
-		shard.position = feed.To
-	}
-	ack.ShardTime = shard.advanceTime(feed.Time, b.clock.Now)
+	b.feed.matches = slices.DeleteFunc(b.feed.matches, func(id model.TraceID) bool {
+		isFalseMatch := !b.feed.shards[id.Shard(len(b.feed.shards))].classes.Contains(class)
+		// A stored summary reports its next record without a key.
+		return isFalseMatch || class == model.KeyRenewal && b.ring.GetWatch(id) == ring.WatchStored
+	})
+}
+
+func (b *Buffer) getSectionHeader(shard int) model.FeedHeader {
+	return b.feed.shards[shard].ack.FeedHeader
 }
 
 // Resync makes a reminder due for each firm pin of the shard, and lists its arrivals again.
 func (b *Buffer) Resync(shard int) { b.pins.Resync(shard) }
 
-// FinishAck completes an ack that HandleFeed has started, except for Refusals. It follows FlushReports. It passes the
+// PrepareBatchAck follows FlushReports. It sets the watermark and the retry delay of ack, and passes each shard for which FinishAck
+// has matches, new coverage or a lowered position to markDue.
+func (b *Buffer) PrepareBatchAck(ack *model.BatchAck, markDue func(shard int)) {
+	state := &b.feed
+	b.pins.MarkDueShards(markDue)
+	version := b.updateCoverage()
+	ack.Watermark = b.getWatermark()
+	ack.RetryDelay = ack.Backlog
+	if version != state.announcedCoverage || state.hasRewound {
+		state.announcedCoverage = version
+		state.hasRewound = false
+		for shard := range state.shards {
+			markDue(shard)
+		}
+	}
+}
+
+// FinishAck completes an ack that HandleBatch has started, except for Refusals. It follows FlushReports. It passes the
 // reports of the shard's arrivals to send.
 func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
-	state, now := &b.feed, b.clock.Now
+	state := &b.feed
 	ack.Matches = slices.DeleteFunc(b.pins.AppendArrivals(ack.Matches[:0], int(ack.Shard)), func(id model.TraceID) bool {
 		isTriggered := state.keyCache.ContainsKey(id.FeedKey())
 		if isTriggered {
@@ -119,51 +178,75 @@ func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 		}
 		return isTriggered
 	})
-	b.pinMatches(&model.FeedHeader{Shard: ack.Shard, From: ack.To, To: ack.To}, func(report *model.Report) {
+	getHeader := func(int) model.FeedHeader { return model.FeedHeader{Shard: ack.Shard, From: ack.To, To: ack.To} }
+	b.pinMatches(model.KeyReport, getHeader, func(report *model.Report) {
 		b.pins.TrackArrivalReport(report.TraceID)
 		send(report)
 	})
 	ack.Matches = b.pins.AppendUnreported(ack.Matches, int(ack.Shard))
 
-	if b.pins.TakeReplayRequest() {
-		b.rewindFeed()
+	version := b.updateCoverage()
+	position := b.trailer.shards[ack.Shard].position
+	if isRewound := position < ack.To && ack.Position >= ack.From; isRewound && !ack.IsReplay {
+		ack.From = ack.To // An idle shard has no next section that would show the gap.
+		ack.Position = position
 	}
-	b.triggers.Expire(now, b.exportWait+model.MinWatchDuration, model.WatchDuration)
-	ack.ExportWait = b.getExportWait()
-	ack.RetryDelay = b.getInputDelay() - ack.ExportWait
-	ack.Watermark = model.Watermark{Backlog: ack.RetryDelay, WatchAge: b.triggers.GetForgottenTime().GetAge(now)}
-	if forgottenAt := b.overwritten.GetForgottenTime(); forgottenAt > state.historyStart {
-		state.historyStart = forgottenAt.Add(forgottenAt.GetAge(now) / historyMarginDivisor)
-	}
-	b.recordRetries()
-	version := coverageVersion{b.header.losses.GetVersion(), state.historyStart, ack.ExportWait, b.mayReceiveOTLP(), b.ring.GetEvictionTime() != 0}
+	ack.ExportWait = version.exportWait
+	ack.Watermark = b.getWatermark()
+	ack.RetryDelay = ack.Backlog
 	sent := &state.shards[ack.Shard].sentCoverage
 	if ack.HasCoverage = ack.IsReplay || version != *sent; ack.HasCoverage {
 		*sent, ack.Coverage = version, b.GetCoverage()
-		if ack.Coverage.HistoryAge = state.historyStart.GetAge(now); version.hasEvicted {
+		if ack.Coverage.HistoryAge = state.historyStart.GetAge(b.clock.Now); version.hasEvicted {
 			ack.Coverage.HistoryAge = min(ack.Coverage.HistoryAge, model.MaxWrappedHistoryAge)
 		}
 	}
 }
 
+// updateCoverage does the part of an ack that is common to all shards.
+func (b *Buffer) updateCoverage() coverageVersion {
+	state, now := &b.feed, b.clock.Now
+	if b.pins.TakeReplayRequest() {
+		b.rewindFeed()
+	}
+	b.triggers.Expire(now, b.exportWait+model.MinWatchDuration, model.WatchDuration)
+	if forgottenAt := b.overwritten.GetForgottenTime(); forgottenAt > state.historyStart {
+		state.historyStart = forgottenAt.Add(forgottenAt.GetAge(now) / historyMarginDivisor)
+	}
+	b.recordRetries()
+	return coverageVersion{b.header.losses.GetVersion(), state.historyStart, b.getExportWait(), b.mayReceiveOTLP(), b.ring.GetEvictionTime() != 0}
+}
+
+// getWatermark returns a Backlog that has only the retry delay.
+func (b *Buffer) getWatermark() model.Watermark {
+	return model.Watermark{Backlog: b.getInputDelay() - b.getExportWait(), WatchAge: b.triggers.GetForgottenTime().GetAge(b.clock.Now)}
+}
+
 // rewindFeed makes each leader replay its late window. It avoids position zero, which stands for a new buffer.
 func (b *Buffer) rewindFeed() {
+	b.feed.hasRewound = true
 	for index := range b.feed.shards {
 		b.trailer.shards[index].position = min(b.trailer.shards[index].position, 1)
 	}
 }
 
-// maxDriftStep is the most by which one section lowers the estimate of the shard time. Without it, the estimate of a
-// host with a fast clock would move ahead without bound.
-const maxDriftStep = 2 * time.Millisecond
+// One section lowers the estimate of the shard time by at most minDriftStep, or by the time since the previous section over
+// driftDivisor. Without that, the estimate of a host with a fast clock would move ahead without bound.
+const (
+	minDriftStep = 2 * time.Millisecond
+	driftDivisor = 1000
+	// maxDriftInterval exceeds the time after which a gateway repeats the time of an idle shard, for up to 240 shards.
+	maxDriftInterval = time.Minute
+)
 
-// advanceTime takes a Feed.Time and returns model.FeedAck.ShardTime.
-func (shard *shardPosition) advanceTime(feedTime time.Duration, now summary.Time) time.Duration {
+// advanceTime takes a Feed.Time and the time since the previous one, and returns model.FeedAck.ShardTime.
+func (shard *shardPosition) advanceTime(feedTime time.Duration, now summary.Time, interval time.Duration) time.Duration {
 	if feedTime == 0 {
 		return shard.getTime(now)
 	}
 	estimate := max(shard.getTime(now), feedTime)
-	shard.timeOffset = max(estimate-maxDriftStep, feedTime) - time.Duration(now)
+	step := max(min(interval, maxDriftInterval)/driftDivisor, minDriftStep)
+	shard.timeOffset = max(estimate-step, feedTime) - time.Duration(now)
 	return estimate
 }
 
@@ -204,20 +287,18 @@ func (b *Buffer) setFingerprints(keys []model.FeedKey) {
 }
 
 // watchKeys watches up to keyBatchSize keys, and appends those of traces that the host may have had to candidates.
-func (b *Buffer) watchKeys(candidates []model.FeedKey, encoded model.FeedKeys) []model.FeedKey {
-	keys := make([]model.FeedKey, keyBatchSize)[:encoded.Len()]
-	for index := range keys {
-		keys[index] = encoded.At(index)
-	}
+func (b *Buffer) watchKeys(candidates, keys []model.FeedKey) []model.FeedKey {
 	b.setFingerprints(keys)
 	b.triggers.Prefetch(b.fingerprints)
 	b.feed.keyCache.Prefetch(b.fingerprints)
 	b.triggers.Add(keys)
-	return append(candidates, b.feed.keyCache.AddKeys(keys)...)
+	start := len(candidates)
+	candidates = append(candidates, keys...)
+	return candidates[:start+len(b.feed.keyCache.AddKeys(candidates[start:]))]
 }
 
-// matchKeys appends the traces of up to keyBatchSize keys to b.feed.matches and ack.Overwritten.
-func (b *Buffer) matchKeys(keys []model.FeedKey, ack *model.FeedAck) {
+// matchKeys appends the traces of up to keyBatchSize keys to b.feed.matches and to the Overwritten of their acks.
+func (b *Buffer) matchKeys(class model.KeyClass, keys []model.FeedKey) {
 	b.setFingerprints(keys)
 	b.ring.PrefetchBuckets(b.fingerprints)
 	b.overwritten.Prefetch(b.fingerprints...)
@@ -243,8 +324,9 @@ func (b *Buffer) matchKeys(keys []model.FeedKey, ack *model.FeedAck) {
 			isPinned := isWhole && id.Hash() == overwrite.Hash
 			isStoredRemainder := func(id model.TraceID) bool { return id.Hash() == overwrite.Hash && b.isStoredRemainder(id) }
 			isStored := overwrite.State == fingerprint.StateLost && slices.ContainsFunc(matches[start:], isStoredRemainder)
-			if !isPinned && !isStored {
-				ack.Overwritten = append(ack.Overwritten, model.OverwrittenTrace{Hash: overwrite.Hash, Age: overwrite.ArrivedBy.GetAge(b.clock.Now)})
+			trace := model.OverwrittenTrace{Hash: overwrite.Hash, Age: overwrite.ArrivedBy.GetAge(b.clock.Now)}
+			if shard := &b.feed.shards[trace.Shard(len(b.feed.shards))]; !isPinned && !isStored && shard.classes.Contains(class) {
+				shard.ack.Overwritten = append(shard.ack.Overwritten, trace)
 			}
 		}
 	}
@@ -260,16 +342,20 @@ func (b *Buffer) isStoredRemainder(id model.TraceID) bool {
 }
 
 // pinMatches pins and reports the traces in b.feed.matches.
-func (b *Buffer) pinMatches(header *model.FeedHeader, send func(*model.Report)) {
+func (b *Buffer) pinMatches(class model.KeyClass, getHeader func(shard int) model.FeedHeader, send func(*model.Report)) {
 	state := &b.feed
 	state.share.matchCount += float32(len(state.matches))
 	for batch := range slices.Chunk(state.matches, keyBatchSize) {
 		b.PrefetchForPins(batch)
 		for _, id := range batch {
-			if id.Shard(len(state.shards)) != int(header.Shard) {
-				continue
+			shard := id.Shard(len(state.shards))
+			header, credit := getHeader(shard), state.shards[shard].credit
+			switch class {
+			case model.KeyRenewal:
+				header.From = header.To // The section may be merged with one that has new keys.
+			case model.KeyDeferred:
+				credit = 0
 			}
-			credit := state.shards[header.Shard].credit
 			if b.ring.GetWatch(id) == ring.WatchStored {
 				// A revision may have this summary under another incarnation, so a report would reopen the finished trace.
 				if header.IsReplay && b.header.losses.IsInBufferLoss(b.ring.GetSummary(id).ID) {
@@ -277,7 +363,7 @@ func (b *Buffer) pinMatches(header *model.FeedHeader, send func(*model.Report)) 
 				}
 				credit = 0 // The leader fetches the spans if the store no longer has them.
 			}
-			if report := b.pins.PinMatch(id, header, credit); report != nil {
+			if report := b.pins.PinMatch(id, &header, credit); report != nil {
 				send(report)
 			}
 		}

@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -439,4 +440,69 @@ func TestChangeAfterReminderPrecedesTheNextAck(t *testing.T) {
 	_, after := f.sendFeed(model.FeedHeader{})
 	require.Len(t, after, 1)
 	require.Greater(t, after[0].Version, before[0].Version)
+}
+
+func TestMergedBatchGivesEachMatchToItsShard(t *testing.T) {
+	const shardCount = 4
+	f := newFixture(t)
+	f.SetCluster("cluster", shardCount)
+	var overwritten, held [shardCount]model.TraceID
+	fillIDs := func(ids *[shardCount]model.TraceID, firstNumber uint64) {
+		for number := firstNumber; slices.Contains(ids[:], model.TraceID{}); number++ {
+			if id := makeTraceID(number); ids[id.Shard(shardCount)] == (model.TraceID{}) {
+				ids[id.Shard(shardCount)] = id
+				f.addVisit(id, 1, 2, 100)
+			}
+		}
+	}
+	fillIDs(&overwritten, 1)
+	writtenAt := f.clock.Now
+	f.advanceTime(time.Second)
+	f.fillUntil(0, func() bool { return f.ring.GetEvictionTime() > writtenAt })
+	fillIDs(&held, 1000)
+
+	var batch model.FeedBatch
+	for shard := range shardCount { // Shard 3 has no section, so its keys stand for false matches.
+		section := &model.Feed{FeedHeader: model.FeedHeader{Shard: uint32(shard), To: uint64(10 + shard)}, Credit: 1 << 20}
+		section.Keys = section.Keys.Append(overwritten[shard].FeedKey()).Append(held[shard].FeedKey())
+		if classes := batch.AddKeys(section); shard < 3 {
+			batch.Sections = append(batch.Sections, model.BatchSection{Feed: section, Classes: classes})
+		}
+	}
+	var acks [shardCount]model.FeedAck
+	positions := map[model.TraceID]uint64{}
+	f.HandleBatch(&batch, func(report *model.Report) { positions[report.TraceID] = report.TriggerIndex }, func(shard uint32) *model.FeedAck { return &acks[shard] })
+	require.Equal(t, map[model.TraceID]uint64{held[0]: 10, held[1]: 11, held[2]: 12}, positions)
+	for shard, ack := range acks[:3] {
+		require.Len(t, ack.Overwritten, 1)
+		require.Equal(t, overwritten[shard].Hash(), ack.Overwritten[0].Hash)
+	}
+}
+
+func TestOnlyShardsWithSomethingToSayAreDue(t *testing.T) {
+	f := newFixture(t)
+	f.SetCluster("cluster", 8)
+	listDueShards := func() (shards []int) {
+		f.PrepareBatchAck(new(model.BatchAck), func(shard int) { shards = append(shards, shard) })
+		return shards
+	}
+	f.addVisit(makeTraceID(1), 1, 2, 100)
+	require.Len(t, listDueShards(), 8, "no shard has the coverage")
+	require.Empty(t, listDueShards())
+
+	id := makeTraceID(2)
+	header := model.FeedHeader{Shard: uint32(id.Shard(8)), To: 5}
+	ack, _ := f.sendFeed(header, id)
+	f.addVisit(id, 1, 2, 100)
+	require.Equal(t, []int{id.Shard(8)}, listDueShards(), "a watched trace has arrived")
+	f.FinishAck(func(*model.Report) {}, &ack)
+	require.Empty(t, listDueShards())
+
+	f.RecordLoss(time.Second, false)
+	require.Len(t, listDueShards(), 8)
+
+	f.rewindFeed()
+	require.Len(t, listDueShards(), 8)
+	f.FinishAck(func(*model.Report) {}, &ack)
+	require.Less(t, ack.Position, ack.From, "the ack asks for a replay")
 }

@@ -450,7 +450,7 @@ func TestShardTimeOfAReportFollowsTheFeed(t *testing.T) {
 	f.advanceTime(time.Minute)
 	requireEqual(t, "shard time after a partition", time.Hour+time.Minute, f.pinTrace(id).ShardTime)
 	const sectionCount = 5
-	slowerTime := time.Hour + time.Minute - sectionCount*maxDriftStep
+	slowerTime := time.Hour + time.Minute - sectionCount*minDriftStep
 	for range sectionCount {
 		f.sendFeed(model.FeedHeader{Time: slowerTime})
 	}

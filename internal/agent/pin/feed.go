@@ -55,7 +55,7 @@ func (t *Table) FindPin(key model.FeedKey) (id model.TraceID, isWhole bool) {
 func (t *Table) Resync(shard int) {
 	now := t.Clock.getTimeAfter(0)
 	for index := uint32(1); index < t.slotCount; index++ {
-		if pinned := t.getSlot(index); pinned.hasAny(slotFirm) && t.isInShard(pinned, shard) {
+		if pinned := t.getSlot(index); pinned.hasAny(slotFirm) && t.getShard(pinned) == shard {
 			pinned.deadline, pinned.nextRefreshAt = now, now
 			t.markUnreported(index)
 		}
@@ -67,16 +67,35 @@ func (t *Table) Resync(shard int) {
 	}
 }
 
-func (t *Table) isInShard(pinned *slot, shard int) bool {
-	return pinned.shardHash%uint32(t.getShardCount()) == uint32(shard)
-}
+func (t *Table) getShard(pinned *slot) int { return int(pinned.shardHash % uint32(t.getShardCount())) }
 
 // AppendUnreported follows FlushReports. It appends the shard's traces whose report is delayed.
 func (t *Table) AppendUnreported(dst []model.TraceID, shard int) []model.TraceID {
 	for _, index := range t.queue {
-		if pinned := t.getSlot(index); pinned.hasAny(slotStale|slotUnreported) && pinned.hasAny(slotFirm) && t.isInShard(pinned, shard) {
+		if pinned := t.getSlot(index); pinned.isReportDelayed() && t.getShard(pinned) == shard {
 			dst = append(dst, t.getTraceID(index))
 		}
 	}
 	return dst
+}
+
+// MarkDueShards follows FlushReports. It passes each shard for which AppendArrivals or AppendUnreported has a trace to markDue.
+func (t *Table) MarkDueShards(markDue func(shard int)) {
+	t.arrivals.hasListed = true
+	if t.arrivals.count > 0 {
+		for shard, ids := range t.arrivals.unlisted {
+			if len(ids) > 0 {
+				markDue(shard)
+			}
+		}
+	}
+	for _, index := range t.queue {
+		if pinned := t.getSlot(index); pinned.isReportDelayed() {
+			markDue(t.getShard(pinned))
+		}
+	}
+}
+
+func (s *slot) isReportDelayed() bool {
+	return s.hasAny(slotStale|slotUnreported) && s.hasAny(slotFirm)
 }

@@ -37,21 +37,23 @@ type connection struct {
 	openedAt time.Time
 
 	// Guarded by Uplink.mutex.
-	routing              *wire.Routing
-	heartbeatCount       uint64
-	heartbeatSentAt      time.Time // Of the latest one.
-	unansweredHeartbeats int
-	channels             []wire.ChannelID // Those that have a session.
-	lastFrameAt          time.Time
-	busyAt               time.Time       // Of the last frame of a storm, or zero once those have stopped.
-	roundTrip            time.Duration   // The shortest time in which the hello or a heartbeat was answered.
-	deferredFetches      []deferredFetch // While it is not empty, serveDeferredFetches is running.
+	routing                  *wire.Routing
+	heartbeatCount           uint64
+	heartbeatSentAt          time.Time // Of the latest one.
+	unansweredHeartbeats     int
+	channels                 []wire.ChannelID // Those that have a session.
+	lastFrameAt, lastBatchAt time.Time
+	decoder                  wire.BatchDecoder
+	busyAt                   time.Time       // Of the last frame of a storm, or zero once those have stopped.
+	roundTrip                time.Duration   // The shortest time in which the hello or a heartbeat was answered.
+	deferredFetches          []deferredFetch // While it is not empty, serveDeferredFetches is running.
 
 	// Used only by the reader goroutine.
 	answers       []byte
 	enqueuedBytes int           // Of the answers to the current frame.
 	inputBacklog  time.Duration // The age, when the frame arrived, of the oldest input that is not in the buffer.
 	feed          model.Feed
+	batch         model.FeedBatch
 	dataLimit     int // The size up to which answers may grow by span data.
 	pinRequest    model.PinRequest
 	release       model.Release
@@ -182,12 +184,14 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 		}
 	case wire.TypeFeed:
 		if err = wire.DecodeFeed(body, &c.feed); err == nil {
-			err = c.handleFeedLocked(now, channel, &c.feed)
+			err = c.handleReplayLocked(now, channel, &c.feed)
 		}
+	case wire.TypeFeedBatch:
+		err = c.handleBatchLocked(now, body)
 	case wire.TypeBatchEnd:
 		var number uint64
 		if err = wire.DecodeBatchEnd(body, &number); err == nil {
-			c.handleBatchEndLocked(number)
+			c.handleBatchEndLocked(now, number)
 		}
 	case wire.TypeRouting:
 		routing := new(wire.Routing)

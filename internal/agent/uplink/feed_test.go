@@ -11,9 +11,17 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
+// encodeBatch returns a batch with one section, for a decoder in any state.
+func encodeBatch(section *model.Feed) []byte {
+	var encoder wire.BatchEncoder
+	table := encoder.AppendTable(nil)
+	encoder.AddSection(0, wire.DirectChannel, section)
+	return wire.AppendBatchEnd(encoder.AppendBatch(table, 0), 7)
+}
+
 // exchangeFeed sends a batch with one section.
 func (c *fakeCoordinator) exchangeFeed(t *testing.T, term uint64, grants ...model.Grant) model.BatchAck {
-	c.send(wire.AppendBatchEnd(wire.AppendFeed(nil, &model.Feed{FeedHeader: model.FeedHeader{Term: term}, Grants: grants}), 7))
+	c.send(encodeBatch(&model.Feed{FeedHeader: model.FeedHeader{Term: term}, Grants: grants}))
 	return receiveMessage(t, c, wire.TypeBatchAck, wire.DecodeBatchAck)
 }
 
@@ -40,7 +48,11 @@ func TestAckFollowsRolesAndUpdates(t *testing.T) {
 
 func TestTriggerGoesWithTheNextAnswerOnlyDuringAStorm(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		batch := wire.AppendBatchEnd(wire.AppendFeed(nil, &model.Feed{FeedHeader: model.FeedHeader{Term: 1}, Keys: make([]byte, 200*model.FeedKeyBytes)}), 1)
+		section := model.Feed{FeedHeader: model.FeedHeader{Term: 1}}
+		for key := range model.FeedKey(200) {
+			section.Keys = section.Keys.Append(key << 32)
+		}
+		batch := encodeBatch(&section)
 		countRequestsAfter := func(delay time.Duration) int {
 			time.Sleep(delay)
 			return len(f.a.inbox[wire.TypeTriggerRequest])
@@ -63,6 +75,7 @@ func TestFeedClaimsItsShardAndRepeatsDiscardedUpdates(t *testing.T) {
 		f.a.exchangeFeed(t, 1)
 		f.a.claimShard(0)
 		time.Sleep(time.Second)
+		f.a.conn.Load().Abort()
 		f.accessBuffer(func(b *fakeBuffer) { b.updates = []model.Report{{}} })
 		time.Sleep(2 * time.Second)
 		f.accessBuffer(func(b *fakeBuffer) { b.updates = []model.Report{{}} })
@@ -70,6 +83,48 @@ func TestFeedClaimsItsShardAndRepeatsDiscardedUpdates(t *testing.T) {
 		f.b.exchangeFeed(t, 2)
 		f.accessBuffer(func(b *fakeBuffer) { require.Equal(t, 1, b.resyncCount) })
 		require.Len(t, f.b.inbox[wire.TypeReport], 1)
+	})
+}
+
+func TestReportGoesToTheSourceOfTheFeedWhileItsClaimIsMissing(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.a.exchangeFeed(t, 1)
+		f.a.claimShard(0)
+		time.Sleep(time.Millisecond)
+		f.accessBuffer(func(b *fakeBuffer) { b.updates = []model.Report{{}} })
+		f.a.send(wire.AppendBatchEnd(nil, 8))
+		receiveMessage(t, f.a, wire.TypeBatchAck, wire.DecodeBatchAck)
+		require.Len(t, f.a.inbox[wire.TypeReport], 1)
+	})
+}
+
+func TestIdleShardIsCurrentUntilItOrItsGatewayFallsSilent(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var encoder wire.BatchEncoder
+		start := time.Now()
+		sendBatch := func(hasSection bool) {
+			time.Sleep(time.Second)
+			if hasSection {
+				encoder.AddSection(time.Since(start), wire.DirectChannel, &model.Feed{FeedHeader: model.FeedHeader{Term: 1, Time: time.Since(start)}})
+			}
+			f.a.send(wire.AppendBatchEnd(encoder.AppendBatch(nil, time.Since(start)), 1))
+			receiveMessage(t, f.a, wire.TypeBatchAck, wire.DecodeBatchAck)
+		}
+		require.Error(t, f.CheckFeeds())
+		for range 4 {
+			sendBatch(true)
+			require.NoError(t, f.CheckFeeds())
+		}
+		f.CountRefusal("storm")
+		sendBatch(true)
+		require.Equal(t, []model.RefusalCount{{Name: "storm", Count: 1}}, receiveMessage(t, f.a, wire.TypeFeedAck, wire.DecodeFeedAck).Refusals)
+		sendBatch(false)
+		sendBatch(false)
+		require.Error(t, f.CheckFeeds())
+		sendBatch(true)
+		require.NoError(t, f.CheckFeeds())
+		time.Sleep(wire.SilentShardTimeout)
+		require.Error(t, f.CheckFeeds())
 	})
 }
 

@@ -62,6 +62,14 @@ func (*fakeBuffer) HandleFeed(feed *model.Feed, _ func(*model.Report), ack *mode
 	ack.FeedHeader = feed.FeedHeader
 }
 
+func (*fakeBuffer) HandleBatch(batch *model.FeedBatch, _ func(*model.Report), getAck func(uint32) *model.FeedAck) {
+	for _, section := range batch.Sections {
+		getAck(section.Shard).FeedHeader = section.FeedHeader
+	}
+}
+
+func (*fakeBuffer) PrepareBatchAck(*model.BatchAck, func(int)) {}
+
 func (*fakeBuffer) FinishAck(_ func(*model.Report), ack *model.FeedAck) { ack.Backlog = 0 }
 
 func (b *fakeBuffer) Resync(int) { b.resyncCount++ }

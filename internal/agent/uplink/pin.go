@@ -103,8 +103,12 @@ func (u *Uplink) sendUpdateLocked(report *model.Report) {
 	}
 	stream, target := u.getStreamLocked(report.TraceID), findRoute(u.routes, report.TraceID)
 	if !target.hasLeader() || target.term < stream.ack.Term {
-		stream.needsResync = true
-		return
+		// The next BatchAck answers for the source of the feed, so it must get the report even if its claim is missing.
+		if !stream.source.isOpenLocked() {
+			stream.needsResync = true
+			return
+		}
+		target.leader = stream.source
 	}
 	u.metrics.updates.Inc()
 	c, data := target.leader.connection, report.Data

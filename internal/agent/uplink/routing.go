@@ -69,6 +69,7 @@ func (u *Uplink) applyRoutingLocked(now time.Time, sender *connection, routing *
 	sender.routing, sender.peer.nodeName = routing, routing.Sender
 	if u.clusterID != routing.ClusterID || len(u.streams) != routing.ShardCount {
 		u.streams = make([]shardStream, routing.ShardCount)
+		u.dueShards = nil
 		u.buffer.SetCluster(routing.ClusterID, routing.ShardCount)
 		if u.clusterID = routing.ClusterID; u.options.OnCluster != nil {
 			u.options.OnCluster(u.clusterID)

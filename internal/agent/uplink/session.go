@@ -22,6 +22,10 @@ type session struct {
 	channel    wire.ChannelID
 }
 
+func (s session) isOpenLocked() bool {
+	return s.connection != nil && s.connection.ctx.Err() == nil && slices.Contains(s.connection.channels, s.channel)
+}
+
 // send leaves Paced messages to the next answer of a busy connection, which saves a wake-up.
 func (s session) send(priority wire.Priority, messages []byte) {
 	if priority == wire.Paced && !s.connection.busyAt.IsZero() {

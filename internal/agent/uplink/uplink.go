@@ -48,6 +48,8 @@ type Buffer interface {
 	SetCluster(clusterID string, shardCount int)
 	SetExportWait(exportWait time.Duration)
 	HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck)
+	HandleBatch(batch *model.FeedBatch, send func(*model.Report), getAck func(shard uint32) *model.FeedAck)
+	PrepareBatchAck(ack *model.BatchAck, markDue func(shard int))
 	FinishAck(send func(*model.Report), ack *model.FeedAck)
 	GetLoad() model.HostLoad
 	Resync(shard int)
@@ -109,16 +111,19 @@ type Uplink struct {
 	sessions         map[string]session // By coordinator name.
 	routes           []route            // By shard. Empty until a coordinator has sent its Routing.
 	streams          []shardStream      // By shard.
+	dueShards        []int              // Those that may need a model.FeedAck.
 	connectedAt      time.Time          // When a coordinator was last connected, or else the start.
 	fullyRoutedAt    time.Time          // When every shard last had a leader.
 	attachSequence   uint64
 	triggers         triggerTable
-	refusals         []model.RefusalCount          // Not under a grant, and not yet reported.
-	resultBatches    [maxResultBatches]resultBatch // Those in use come first.
-	answering        *connection                   // The connection whose feed is being handled, or nil.
-	sendUpdate       func(*model.Report)           // sendUpdateLocked, allocated once.
-	message          []byte                        // Scratch space for one message.
-	prefetchIDs      []model.TraceID               // The traces of the current frame or trigger batch.
+	refusals         []model.RefusalCount              // Not under a grant, and not yet reported.
+	resultBatches    [maxResultBatches]resultBatch     // Those in use come first.
+	answering        *connection                       // The connection whose feed is being handled, or nil.
+	sendUpdate       func(*model.Report)               // sendUpdateLocked, allocated once.
+	getAck           func(shard uint32) *model.FeedAck // getAckLocked, likewise.
+	markDue          func(shard int)                   // markDueLocked, likewise.
+	message          []byte                            // Scratch space for one message.
+	prefetchIDs      []model.TraceID                   // The traces of the current frame or trigger batch.
 	nextTick         time.Time
 	tickedAt         time.Time
 	nextHeartbeat    time.Time
@@ -143,6 +148,8 @@ func New(options Options) *Uplink {
 		createdAt: time.Now(),
 	}
 	u.sendUpdate = u.sendUpdateLocked
+	u.getAck = u.getAckLocked
+	u.markDue = u.markDueLocked
 	u.metrics = newMetrics(options.Registry, u.GetStatus)
 	u.ctx, u.cancel = context.WithCancel(context.Background())
 	// A random phase spreads the heartbeats of agents that start together.

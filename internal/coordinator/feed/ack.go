@@ -1,11 +1,15 @@
 package feed
 
-import "github.com/dalmora-pay/retrace/internal/model"
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
 
 // recordRetryDelay lets acceptances proceed while only the backoff of exporters holds back the host's watermark.
-func (t *Tracker) recordRetryDelay(host *Host, ack *model.FeedAck) {
-	if ack.RetryDelay > 0 && ack.Time != 0 {
-		host.receivedUntil, t.summary.isStale = ack.Time-max(ack.Backlog-ack.RetryDelay, 0), true
+func (t *Tracker) recordRetryDelay(host *Host, sectionTime, backlog, retryDelay time.Duration) {
+	if retryDelay > 0 && sectionTime != 0 {
+		host.receivedUntil, t.summary.isStale = sectionTime-max(backlog-retryDelay, 0), true
 	}
 }
 

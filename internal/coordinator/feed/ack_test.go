@@ -17,9 +17,8 @@ func TestBackoffOfExportersDelaysTheStatusButNoAcceptance(t *testing.T) {
 		f.runFor(time.Second)
 		header := f.sentSections[len(f.sentSections)-1].FeedHeader
 		watermark := model.Watermark{Backlog: backoff + time.Second, WatchAge: model.UnlimitedAge}
-		f.HandleAck(f.now, f.GetHost("a"), &model.FeedAck{FeedHeader: header, Watermark: watermark, Position: header.From, RetryDelay: backoff})
 		f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: header, Watermark: model.Watermark{WatchAge: model.UnlimitedAge}, Stragglers: []model.Straggler{
-			{ConnectionID: f.sessionCount, Time: header.Time, To: header.To, Backlog: watermark.Backlog},
+			{ConnectionID: f.sessionCount, Time: header.Time, To: header.To, Backlog: watermark.Backlog, RetryDelay: backoff},
 		}})
 		f.Refresh(f.now, 0)
 		require.InDelta(t, f.now-time.Second, f.GetReportedTime(), float64(2*waitingInterval))

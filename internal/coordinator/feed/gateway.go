@@ -101,6 +101,7 @@ func (t *Tracker) HandleGatewayAck(now time.Duration, gatewayID uint64, ack *mod
 		if host := g.hosts[straggler.ConnectionID]; host != nil && host.isSynced {
 			t.stopFollowing(host)
 			host.listedAt = ack.Time
+			t.recordRetryDelay(host, straggler.Time, straggler.Backlog, straggler.RetryDelay)
 			t.advanceHost(host, straggler.Time, straggler.To, straggler.Backlog)
 		}
 	}

@@ -44,6 +44,7 @@ type Receiver struct {
 	connectionID uint64
 	acknowledged *batch
 	watermark    model.Watermark
+	retryDelay   time.Duration
 	load         receiverLoad
 }
 
@@ -97,6 +98,7 @@ func (m *Merger) HandleAck(now time.Duration, receiver *Receiver, ack *model.Bat
 	m.countAwaited(receiver, -1)
 	for next := receiver.acknowledged.next; next != nil && next.number <= ack.Number; next = next.next {
 		receiver.acknowledged, receiver.watermark = next, ack.Watermark
+		receiver.retryDelay = ack.RetryDelay
 	}
 	receiver.recordLoad(now, wasSilent, ack.HostLoad)
 	m.countAwaited(receiver, 1)
@@ -141,7 +143,7 @@ func (m *Merger) sendAcks(previous *batch, send func(*model.GatewayAck)) {
 		}
 		ack.FeedHeader, ack.Stragglers = header, ack.Stragglers[:0]
 		for _, receiver := range stragglers {
-			straggler := model.Straggler{ConnectionID: receiver.connectionID, Backlog: receiver.watermark.Backlog}
+			straggler := model.Straggler{ConnectionID: receiver.connectionID, Backlog: receiver.watermark.Backlog, RetryDelay: receiver.retryDelay}
 			if last := receiver.acknowledged.getHeader(shard); last.Term == header.Term {
 				straggler.Time, straggler.To = last.Time, last.To
 			}

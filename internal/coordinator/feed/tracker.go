@@ -222,7 +222,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 			defer t.stopFollowing(host)
 		}
 	}
-	t.recordRetryDelay(host, ack)
+	t.recordRetryDelay(host, ack.Time, ack.Backlog, ack.RetryDelay)
 	if t.handleRewind(host, ack); !ack.IsReplay || host.isSynced {
 		return
 	}

@@ -17,9 +17,12 @@ type agentStream struct {
 	encodedHeartbeat []byte
 	heartbeatCount   uint64
 
-	direct   *Session                  // Nil unless the agent has attached wire.DirectChannel.
-	tunnels  map[wire.ChannelID]tunnel // By link ID.
-	receiver *feed.Receiver            // Nil while the agent has no session here. Guarded by relay.mutex.
+	direct  *Session                  // Nil unless the agent has attached wire.DirectChannel.
+	tunnels map[wire.ChannelID]tunnel // By link ID.
+
+	// Guarded by relay.mutex. Both are nil while the agent has no session here.
+	receiver *feed.Receiver
+	audience *audience
 }
 
 // ServeAgent serves one agent's stream until it ends.
@@ -100,7 +103,7 @@ func (a *agentStream) closeSessionsExcept(channels []wire.ChannelID) {
 		a.direct.close()
 		a.direct = nil
 	}
-	a.hub.relay.setAttached(a, len(channels) > 0)
+	a.hub.relay.setChannels(a, channels)
 }
 
 // openSessions opens a session on each of channels that has none. It ignores a link that has ended, which the next

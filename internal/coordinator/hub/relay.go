@@ -22,11 +22,19 @@ type relay struct {
 	// settleTimer fires when the oldest batch has waited long enough for its acks.
 	settleTimer *time.Timer
 
-	mutex    sync.Mutex // Acquired after Hub.mutex and link.agentsMutex.
-	merger   *feed.Merger
-	agents   []*agentStream
-	sections []byte
-	leaders  map[uint32]*link // By shard. Nil is this node.
+	mutex  sync.Mutex // Acquired after Hub.mutex and link.agentsMutex.
+	merger *feed.Merger
+	// allShards is for the agents that have a session through a link, and ownShards for the others.
+	allShards, ownShards audience
+	hasSections          bool             // A section has arrived since the last batch.
+	message              []byte           // Scratch space.
+	leaders              map[uint32]*link // By shard. Nil is this node.
+}
+
+// audience is a set of agents that receive the same bytes. Each has been sent every message of encoder since its table.
+type audience struct {
+	encoder wire.BatchEncoder
+	agents  []*agentStream
 }
 
 func newRelay(hub *Hub) *relay {
@@ -50,29 +58,55 @@ func (h *Hub) SendFeed(section *model.Feed) {
 func (r *relay) addSection(source *link, section *model.Feed) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	channel := wire.DirectChannel
+	if !r.merger.AddSection(section.FeedHeader) {
+		return
+	}
+	r.leaders[section.Shard] = source
+	now, channel := time.Since(r.epoch), wire.DirectChannel
 	if source != nil {
 		channel = source.id
 	}
-	if r.merger.AddSection(section.FeedHeader) {
-		r.leaders[section.Shard] = source
+	isOwn := source == nil
+	if !r.allShards.encoder.CanAdd(channel, section) || isOwn && !r.ownShards.encoder.CanAdd(channel, section) {
+		r.sendChangesLocked(now, wire.Lazy, nil)
 	}
-	r.sections = wire.AppendOnChannel(r.sections, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendFeed(dst, section) })
+	r.allShards.encoder.AddSection(now, channel, section)
+	if isOwn {
+		r.ownShards.encoder.AddSection(now, channel, section)
+	}
+	r.hasSections = true
 	r.wake.Notify()
 }
 
-// setAttached starts or ends an agent's batches. The leaders must have been told of each session that has ended.
-func (r *relay) setAttached(agent *agentStream, isAttached bool) {
+// setChannels starts, changes or ends an agent's batches. The leaders must have been told of each session that has ended.
+func (r *relay) setChannels(agent *agentStream, channels []wire.ChannelID) {
+	var next *audience
+	if slices.ContainsFunc(channels, func(channel wire.ChannelID) bool { return channel != wire.DirectChannel }) {
+		next = &r.allShards
+	} else if len(channels) > 0 {
+		next = &r.ownShards
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch {
-	case isAttached && agent.receiver == nil:
-		r.agents, agent.receiver = append(r.agents, agent), r.merger.AddReceiver(agent.id)
-	case !isAttached && agent.receiver != nil:
-		r.merger.RemoveReceiver(agent.receiver)
-		r.agents, agent.receiver = slices.DeleteFunc(r.agents, func(other *agentStream) bool { return other == agent }), nil
-		r.settleLocked()
+	previous := agent.audience
+	if previous == next {
+		return
 	}
+	agent.audience = next
+	if previous == nil {
+		agent.receiver = r.merger.AddReceiver(agent.id)
+	} else {
+		// A direct session loses no section, because both encoders start their next message at the same one.
+		previous.agents = slices.DeleteFunc(previous.agents, func(other *agentStream) bool { return other == agent })
+	}
+	if next == nil {
+		r.merger.RemoveReceiver(agent.receiver)
+		agent.receiver = nil
+		r.settleLocked()
+		return
+	}
+	next.agents = append(next.agents, agent)
+	agent.conn.Send(wire.Lazy, next.encoder.AppendTable(nil))
 }
 
 // handleAck requires that the leaders have been sent every earlier message of the agent.
@@ -133,14 +167,24 @@ func (r *relay) run() {
 func (r *relay) sendBatch() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.wake.Clear(); len(r.sections) == 0 {
+	r.wake.Clear()
+	if !r.hasSections {
 		return 0
 	}
-	batch := wire.AppendBatchEnd(r.sections, r.merger.CloseBatch(time.Since(r.epoch)))
-	for _, agent := range r.agents {
-		agent.conn.Send(wire.Immediate, batch)
-	}
-	r.sections = codec.ResetScratch(batch)
+	r.hasSections = false
+	now := time.Since(r.epoch)
+	r.sendChangesLocked(now, wire.Immediate, wire.AppendBatchEnd(nil, r.merger.CloseBatch(now)))
 	r.settleLocked()
-	return feed.GetBatchInterval(len(r.agents))
+	return feed.GetBatchInterval(len(r.allShards.agents) + len(r.ownShards.agents))
+}
+
+// sendChangesLocked sends the changes that the encoders hold, followed by suffix.
+func (r *relay) sendChangesLocked(now time.Duration, priority wire.Priority, suffix []byte) {
+	for _, target := range []*audience{&r.allShards, &r.ownShards} {
+		r.message = append(target.encoder.AppendBatch(r.message[:0], now), suffix...)
+		for _, agent := range target.agents {
+			agent.conn.Send(priority, r.message)
+		}
+	}
+	r.message = codec.ResetScratch(r.message)
 }

@@ -220,3 +220,26 @@ func TestOnlyTheHighestGenerationOfAHostHasASession(t *testing.T) {
 		f.requireEvents("message a")
 	})
 }
+
+func TestAgentReceivesTheKeysOfSectionsThatCannotBeMerged(t *testing.T) {
+	runOnBothPaths(t, func(f *relayFixture) {
+		a := f.connectAgent("a", 1)
+		f.requireEvents("session a open=true")
+		expected := []model.FeedKey{1, 2, 3, 4, 5, 6}
+		for _, key := range expected {
+			header := model.FeedHeader{Term: uint64(key+1) / 2, From: uint64(key - 1), To: uint64(key)}
+			f.leader.SendFeed(&model.Feed{FeedHeader: header, Keys: model.FeedKeys{}.Append(key)})
+		}
+		var decoder wire.BatchDecoder
+		var actual []model.FeedKey
+		for len(actual) < len(expected) {
+			var batch model.FeedBatch
+			require.NoError(f, decoder.Decode(a.receiveBody(wire.TypeFeedBatch), 1, &batch))
+			for _, key := range batch.Keys[model.KeyReport] {
+				require.EqualValues(f, (key+1)/2, batch.Sections[0].Term)
+				actual = append(actual, key)
+			}
+		}
+		require.Equal(f, expected, actual)
+	})
+}

@@ -41,25 +41,44 @@ func readShare(reader *codec.Reader) float32 { return float32(reader.ReadUvarint
 func AppendFeed(dst []byte, feed *model.Feed) []byte {
 	dst, bodyOffset := beginMessage(dst, TypeFeed)
 	dst = codec.AppendBytes(appendFeedHeader(dst, &feed.FeedHeader), feed.Keys)
-	dst = appendUvarints(dst, uint64(feed.Credit), uint64(len(feed.Grants)))
-	for _, grant := range feed.Grants {
-		dst = binary.LittleEndian.AppendUint64(codec.AppendBytes(dst, grant.Name), math.Float64bits(grant.PerSecond))
-	}
-	return endMessage(dst, bodyOffset)
+	dst = codec.AppendBytes(dst, feed.DeferredKeys)
+	return endMessage(appendFeedOptions(dst, feed), bodyOffset)
 }
 
 // DecodeFeed decodes the body of a TypeFeed message.
 func DecodeFeed(body []byte, feed *model.Feed) error {
 	reader := codec.NewReader(body)
 	feed.FeedHeader = readFeedHeader(&reader)
-	if feed.Keys = reader.ReadBytes(); len(feed.Keys)%model.FeedKeyBytes != 0 {
+	feed.Keys = readFeedKeys(&reader)
+	feed.DeferredKeys = readFeedKeys(&reader)
+	readFeedOptions(&reader, feed)
+	return finishMessage(&reader)
+}
+
+func readFeedKeys(reader *codec.Reader) model.FeedKeys {
+	keys := reader.ReadBytes()
+	if len(keys)%model.FeedKeyBytes != 0 {
 		reader.Fail()
 	}
-	feed.Credit, feed.Grants = reader.ReadUvarint32(), feed.Grants[:0]
+	return keys
+}
+
+// appendFeedOptions appends the fields of a section that change rarely. A gateway forwards them only when they do.
+func appendFeedOptions(dst []byte, feed *model.Feed) []byte {
+	dst = appendUvarints(dst, uint64(feed.Credit), uint64(len(feed.Grants)))
+	for _, grant := range feed.Grants {
+		dst = binary.LittleEndian.AppendUint64(codec.AppendBytes(dst, grant.Name), math.Float64bits(grant.PerSecond))
+	}
+	return dst
+}
+
+// readFeedOptions must not alias the body, because a BatchDecoder keeps the fields.
+func readFeedOptions(reader *codec.Reader, feed *model.Feed) {
+	feed.Credit = reader.ReadUvarint32()
+	feed.Grants = feed.Grants[:0]
 	for range reader.ReadCount(9) {
 		feed.Grants = append(feed.Grants, model.Grant{Name: reader.ReadString(), PerSecond: math.Float64frombits(reader.ReadFixed64())})
 	}
-	return finishMessage(&reader)
 }
 
 // AppendBatchEnd appends a TypeBatchEnd message, which follows the sections of a gateway's batch.
@@ -79,6 +98,7 @@ func DecodeBatchEnd(body []byte, number *uint64) error {
 func AppendBatchAck(dst []byte, ack *model.BatchAck) []byte {
 	dst, bodyOffset := beginMessage(dst, TypeBatchAck)
 	dst = appendWatermark(binary.AppendUvarint(dst, ack.Number), ack.Watermark)
+	dst = appendAge(dst, ack.RetryDelay)
 	return endMessage(appendShare(appendAge(dst, ack.InputLag), ack.PinShare), bodyOffset)
 }
 
@@ -86,6 +106,7 @@ func AppendBatchAck(dst []byte, ack *model.BatchAck) []byte {
 func DecodeBatchAck(body []byte, ack *model.BatchAck) error {
 	reader := codec.NewReader(body)
 	ack.Number, ack.Watermark = reader.ReadUvarint(), readWatermark(&reader)
+	ack.RetryDelay = readAge(&reader)
 	ack.HostLoad = model.HostLoad{InputLag: readAge(&reader), PinShare: readShare(&reader)}
 	return finishMessage(&reader)
 }
@@ -96,6 +117,7 @@ func AppendGatewayAck(dst []byte, ack *model.GatewayAck) []byte {
 	dst = binary.AppendUvarint(appendWatermark(appendFeedHeader(dst, &ack.FeedHeader), ack.Watermark), uint64(len(ack.Stragglers)))
 	for _, straggler := range ack.Stragglers {
 		dst = appendAge(appendUvarints(dst, straggler.ConnectionID, uint64(straggler.Time), straggler.To), straggler.Backlog)
+		dst = appendAge(dst, straggler.RetryDelay)
 	}
 	lags := ack.Lags[:]
 	if end := slices.Index(lags, 0); end >= 0 {
@@ -114,7 +136,8 @@ func DecodeGatewayAck(body []byte, ack *model.GatewayAck) error {
 	ack.FeedHeader, ack.Watermark, ack.Stragglers = readFeedHeader(&reader), readWatermark(&reader), ack.Stragglers[:0]
 	for range reader.ReadCount(4) {
 		ack.Stragglers = append(ack.Stragglers, model.Straggler{
-			ConnectionID: reader.ReadUvarint(), Time: reader.ReadDuration(), To: reader.ReadUvarint(), Backlog: readAge(&reader),
+			ConnectionID: reader.ReadUvarint(), Time: reader.ReadDuration(), To: reader.ReadUvarint(),
+			Backlog: readAge(&reader), RetryDelay: readAge(&reader),
 		})
 	}
 	clear(ack.Lags[:])

@@ -56,12 +56,12 @@ func newSamples() map[Type]sample {
 		TypeReport:         newSample(newSampleReport(), AppendReport, DecodeReport),
 		TypeRelease:        newSample(model.Release{TraceID: id, TriggerIndex: 1, PinID: 2, Version: 3, Offset: 4, Final: true}, AppendRelease, DecodeRelease),
 		TypeFeed: newSample(model.Feed{
-			FeedHeader: header, Keys: model.FeedKeys{}.Append(id.FeedKey()), Credit: 5, Grants: []model.Grant{{Name: "slow", PerSecond: 0.5}},
+			FeedHeader: header, Keys: model.FeedKeys{}.Append(id.FeedKey()), DeferredKeys: model.FeedKeys{}.Append(6), Credit: 5, Grants: []model.Grant{{Name: "slow", PerSecond: 0.5}},
 		}, AppendFeed, DecodeFeed),
 		TypeBatchEnd: newSample(uint64(7), func(dst []byte, number *uint64) []byte { return AppendBatchEnd(dst, *number) }, DecodeBatchEnd),
-		TypeBatchAck: newSample(model.BatchAck{Number: 7, Watermark: watermark, HostLoad: model.HostLoad{InputLag: time.Second, PinShare: 0.5}}, AppendBatchAck, DecodeBatchAck),
+		TypeBatchAck: newSample(model.BatchAck{Number: 7, Watermark: watermark, RetryDelay: time.Millisecond, HostLoad: model.HostLoad{InputLag: time.Second, PinShare: 0.5}}, AppendBatchAck, DecodeBatchAck),
 		TypeGatewayAck: newSample(model.GatewayAck{
-			FeedHeader: header, Watermark: watermark, Stragglers: []model.Straggler{{ConnectionID: 1, Time: time.Minute, To: 2, Backlog: time.Second}},
+			FeedHeader: header, Watermark: watermark, Stragglers: []model.Straggler{{ConnectionID: 1, Time: time.Minute, To: 2, Backlog: time.Second, RetryDelay: time.Millisecond}},
 			Lags: model.LagHistogram{2.5, 0.25},
 		}, AppendGatewayAck, DecodeGatewayAck),
 		TypeFeedAck: newSample(model.FeedAck{
