@@ -12,6 +12,9 @@ import (
 func (a *Agent) newMux(guard *httpapi.Guard, otlpReceiver http.Handler) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("POST /v1/traces", a.guardExport(guard, otlpReceiver))
+	// An exporter posts to these paths if its endpoint lacks /v1/traces, or has it twice.
+	mux.Handle("POST /{$}", a.guardExport(guard, otlpReceiver))
+	mux.Handle("POST /v1/traces/", a.guardExport(guard, otlpReceiver))
 	mux.Handle("GET /api/v1/propagation", a.guardExport(guard, a.propagation))
 	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeMetrics, http.HandlerFunc(a.handleStatus)))
 	mux.Handle("POST /api/v1/rules/reload", guard.Require(httpapi.ScopeTrigger, http.HandlerFunc(a.handleReload)))

@@ -117,6 +117,10 @@ func (sink otlpSink) RecordLoss() {
 	_ = sink.RecordDrop(buffer.ExportTimeout) // If the successor has died, the next process records the downtime.
 }
 
+func (sink otlpSink) ExpectStockSpans() {
+	_ = sink.addRecords(takeover.Records{HasStockInput: true}) // The next refusal repeats it.
+}
+
 func (sink otlpSink) addRecords(records takeover.Records) (err error) {
 	if a := sink.agent; !a.runAsOwner(func() { a.pipeline.ingestRecords(records) }) {
 		_, err = a.relayCall(a.closing, &takeover.Call{Records: &records})
@@ -139,8 +143,15 @@ func (p *pipeline) ingestRecords(records takeover.Records) {
 	for _, id := range records.DroppedIDs {
 		p.MarkDropped(id)
 	}
+	if records.HasStockInput {
+		p.RecordStockExporter()
+	}
+	areRefusalsKept := true
 	for _, id := range records.RefusedIDs {
-		p.MarkRefused(id)
+		areRefusalsKept = p.MarkRefused(id) && areRefusalsKept
+	}
+	if !areRefusalsKept {
+		p.RecordLoss(buffer.ExportTimeout+p.watermarks.measureLag(now), true)
 	}
 	if records.LossAge != nil {
 		p.RecordLoss(*records.LossAge+p.watermarks.measureLag(now), true) // The report of the loss has waited too.

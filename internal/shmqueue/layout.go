@@ -46,8 +46,8 @@ const (
 	maxQueueBytes          = 64 << 20
 	minSubqueueBytes       = 32 << 10
 	preferredSubqueueBytes = 128 << 10
-	// maxNamedSubqueueBytes keeps the first worker of a prefork server from taking most of the budget.
-	maxNamedSubqueueBytes = 8 << 20
+	// namedSizeUnitBytes is the unit of the size that a plug-in asks for. That keeps the first worker of a prefork server from taking most of the budget.
+	namedSizeUnitBytes = 8 << 20
 
 	// laneIndex is the index of the lane's cursors.
 	laneIndex = maxSubqueueCount
@@ -104,7 +104,8 @@ type geometry struct {
 // planGeometry divides at most sizeBytes as the client's hello asks.
 func planGeometry(sizeBytes int64, request hello) geometry {
 	if request.isNamed {
-		sizeBytes = min(sizeBytes, int64(request.subqueueCount)*maxNamedSubqueueBytes)
+		sizeBytes = min(sizeBytes, int64(request.subqueueCount)*namedSizeUnitBytes)
+		request.subqueueCount = 1
 	}
 	dataBytes := int(min(max(sizeBytes, minQueueBytes), maxQueueBytes)) - subqueuesOffset
 	g := geometry{version: 1, subqueueCount: 1}

@@ -48,6 +48,9 @@ func (b *Buffer) HasReceivedPluginSpans() bool { return b.trailer.input.lastPlug
 // RecordPluginProcess gives the host the export wait of plug-ins, because the process may already hold its first span.
 func (b *Buffer) RecordPluginProcess() { b.trailer.input.recordSpan(b.clock.Now, model.InputPlugin) }
 
+// RecordStockExporter gives the host the export wait of stock SDKs, for one whose spans do not reach the buffer.
+func (b *Buffer) RecordStockExporter() { b.trailer.input.recordSpan(b.clock.Now, model.InputStock) }
+
 // RecordConsumerSpan gives the host model.RoleConsumer.
 func (b *Buffer) RecordConsumerSpan() { b.trailer.input.lastMessageAt = b.clock.Now }
 

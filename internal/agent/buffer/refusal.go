@@ -8,18 +8,20 @@ import (
 // maxDeferredRefusalCount limits the watched traces whose record of a refusal waits for free pages.
 const maxDeferredRefusalCount = 1 << 13
 
-// MarkRefused records that the trace may lack a span, if it is watched. The caller's RecordLoss covers the other traces. It
-// overwrites nothing, so the caller need not wait while IsFull.
-func (b *Buffer) MarkRefused(id model.TraceID) {
+// MarkRefused records that the trace may lack a span. It overwrites nothing, so the caller need not wait while IsFull. It then
+// returns false, and the caller records a loss. That does not cover a finished trace, so the record of a watched one follows later.
+func (b *Buffer) MarkRefused(id model.TraceID) (isRecorded bool) {
 	switch {
-	case !b.MayBeTriggered(id) && b.ring.GetWatch(id) == ring.WatchNone:
 	case !b.IsFull():
 		b.handleRecord(id, b.ring.AddRefusal(b.clock.Now, id))
+		return true
+	case !b.MayBeTriggered(id) && b.ring.GetWatch(id) == ring.WatchNone:
 	case b.deferredRefusals == nil:
 		b.deferredRefusals = map[model.TraceID]struct{}{id: {}}
 	case len(b.deferredRefusals) < maxDeferredRefusalCount:
 		b.deferredRefusals[id] = struct{}{}
 	}
+	return false
 }
 
 func (b *Buffer) recordDeferredRefusals() {

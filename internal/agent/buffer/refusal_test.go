@@ -9,7 +9,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-func TestRefusedSpanIsAnUnconfirmedLossOfAWatchedTrace(t *testing.T) {
+func TestRefusedSpanIsAnUnconfirmedLossOfItsTrace(t *testing.T) {
 	f, storedID, absentID, untriggeredID := newFixture(t), makeTraceID(1), makeTraceID(2), makeTraceID(3)
 	f.addVisit(storedID, 1, 1, 100)
 	f.addVisit(untriggeredID, 1, 1, 100)
@@ -26,7 +26,7 @@ func TestRefusedSpanIsAnUnconfirmedLossOfAWatchedTrace(t *testing.T) {
 	const lossFlags = model.ReportRecordsDropped | model.ReportSpansDropped
 	require.Equal(t, model.ReportRecordsDropped, f.pinTrace(storedID).Flags&lossFlags)
 	require.Equal(t, model.ReportRecordsDropped, f.pinTrace(absentID).Flags&lossFlags)
-	require.Zero(t, f.pinTrace(untriggeredID).Flags&lossFlags)
+	require.Equal(t, model.ReportRecordsDropped, f.pinTrace(untriggeredID).Flags&lossFlags)
 	f.MarkDropped(storedID)
 	require.Equal(t, lossFlags, f.pinTrace(storedID).Flags&lossFlags)
 }

@@ -12,6 +12,9 @@ const maxHeaderCount = 100
 
 var errTooManyHeaders = fmt.Errorf("request has more than %d headers", maxHeaderCount)
 
+// serverHeaderRefusal starts the answer that net/http writes itself, with no handler, to headers above its size limit.
+var serverHeaderRefusal = []byte("HTTP/1.1 431 Request Header Fields Too Large\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close")
+
 // LimitHeaderCount returns a handler that refuses a request with too many headers. connection.Read does that for headers
 // that take several reads.
 func LimitHeaderCount(next http.Handler) http.Handler {

@@ -103,6 +103,9 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 
 func (c *connection) Write(data []byte) (int, error) {
 	defer c.markActive()
+	if bytes.HasPrefix(data, serverHeaderRefusal) {
+		c.listener.options.OnRefusal()
+	}
 	c.setExempt(true) // The write lasts as long as the client chooses.
 	c.boundary.mutex.Lock()
 	c.boundary.hasInput = false

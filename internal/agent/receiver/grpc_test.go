@@ -15,11 +15,11 @@ import (
 	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
 )
 
-func connectToServer(t *testing.T, server *grpc.Server) *grpc.ClientConn {
+func connectToServer(t *testing.T, server *grpc.Server, options ...grpc.DialOption) *grpc.ClientConn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	connection, err := grpc.NewClient(listener.Addr().String(), append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		connection.Close()

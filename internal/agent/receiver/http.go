@@ -13,16 +13,23 @@ import (
 )
 
 const (
+	exportPath = "/v1/traces"
+
 	contentTypeProtobuf = "application/x-protobuf"
 	contentTypeJSON     = "application/json"
 )
 
-// ServeHTTP implements POST /v1/traces.
+// ServeHTTP implements POST /v1/traces. It refuses any other path as an export with a wrong endpoint.
 func (receiver *Receiver) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	body, err := parseContentHeaders(request.Header)
+	statusCode := http.StatusUnsupportedMediaType
+	if request.URL.Path != exportPath {
+		statusCode, err = http.StatusNotFound, fmt.Errorf("path is %q, expected %s", request.URL.Path, exportPath)
+	}
 	if err != nil {
+		receiver.recordRefusedExport(writer, request)
 		receiver.countFailure(err)
-		writeMessage(writer, http.StatusUnsupportedMediaType, body.isJSON, convertError(err).Proto())
+		writeMessage(writer, statusCode, body.isJSON, convertError(err).Proto())
 		return
 	}
 	// The deadline is best effort: not every ResponseWriter supports one.
@@ -44,15 +51,19 @@ func (receiver *Receiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 
 func parseContentHeaders(header http.Header) (payload, error) {
 	contentType, _, _ := mime.ParseMediaType(header.Get("Content-Type")) // A malformed type is empty.
-	encoding := strings.ToLower(header.Get("Content-Encoding"))
-	body := payload{isJSON: contentType == contentTypeJSON, isGzip: encoding == "gzip"}
+	coding, isKnown := compressionsByName[getContentEncoding(header)]
+	body := payload{isJSON: contentType == contentTypeJSON, compression: coding}
 	if !body.isJSON && contentType != contentTypeProtobuf {
 		return body, fmt.Errorf("header Content-Type is %q, expected %s or %s", header.Get("Content-Type"), contentTypeProtobuf, contentTypeJSON)
 	}
-	if !body.isGzip && encoding != "" && encoding != "identity" {
-		return body, fmt.Errorf("header Content-Encoding is %q, expected gzip or none", encoding)
+	if !isKnown {
+		return body, fmt.Errorf("header Content-Encoding is %q, expected gzip, zstd or none", getContentEncoding(header))
 	}
 	return body, nil
+}
+
+func getContentEncoding(header http.Header) string {
+	return strings.ToLower(header.Get("Content-Encoding"))
 }
 
 // writeMessage sends a response or a google.rpc.Status in the encoding of the request.

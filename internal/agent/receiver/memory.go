@@ -42,7 +42,9 @@ var (
 	errNotStored = errors.New("the spans did not reach the buffer: retry later")
 )
 
-func isRetryable(err error) bool { return errors.Is(err, errBusy) || errors.Is(err, errNotStored) }
+func isRetryable(err error) bool {
+	return errors.Is(err, errBusy) || errors.Is(err, errNotStored) || errors.Is(err, errStalled)
+}
 
 // freeBodies is indexed by the logarithm of the capacity.
 var freeBodies = bufferpool.NewFreeLists(bits.Len(MaxRequestBytes))
@@ -67,6 +69,7 @@ type requestMemory struct {
 	waitingBytes                     atomic.Int64
 	maxWaitingBytes, maxUnsizedBytes int64
 	waiters                          waiterList
+	uploads                          uploadList
 }
 
 func newRequestMemory(bufferBytes int64, budget *memlimit.Budget, backlog *Backlog) *requestMemory {
@@ -76,6 +79,7 @@ func newRequestMemory(bufferBytes int64, budget *memlimit.Budget, backlog *Backl
 	return &requestMemory{
 		budget:          budget,
 		backlog:         backlog,
+		uploads:         uploadList{epoch: time.Now(), uploads: map[*upload]struct{}{}},
 		maxRequestBytes: int(maxRequestBytes),
 		maxPooledBytes:  int(max(pooledBytes/4, minPoolBytes/2)),
 		windowBytes:     int(min(max(bufferBytes/768, 64<<10), 2<<20)),
@@ -98,6 +102,7 @@ func (m *requestMemory) addWaitingBytes(byteCount, limit int64) bool {
 // body is the decompressed content of one request. It must be released.
 type body struct {
 	memory  *requestMemory
+	upload  upload
 	data    []byte
 	pooled  *bufferpool.Buffer // At most one of pooled and mapping is set.
 	mapping []byte             // The capacity of data is the part of it that is charged to the budget.
@@ -133,6 +138,9 @@ func (b *body) readFrom(ctx context.Context, source io.Reader, expectedBytes int
 				if err := b.growInMapping(ctx, int64(connectionBytes+heldBytes)); err != nil {
 					return err
 				}
+			}
+			if cap(b.data) > minBodyBytes {
+				b.upload.holdsMemory.Store(true)
 			}
 		}
 		count, err := source.Read(b.data[len(b.data):cap(b.data)])
@@ -183,15 +191,20 @@ func (b *body) growInPool(capacity int) bool {
 		pooled = &bufferpool.Buffer{Bytes: make([]byte, 0, capacity)}
 	}
 	data := append(pooled.Bytes, b.data...)
-	b.release()
+	b.releaseBuffer()
 	b.data, b.pooled = data, pooled
 	return true
 }
 
 func (b *body) growInMapping(ctx context.Context, heldBytes int64) error {
 	defer b.memory.backlog.startWait(ctx)()
+	if !b.upload.holdsSlot.Load() {
+		if err := b.acquireSlot(ctx, heldBytes); err != nil {
+			return err
+		}
+	}
 	if b.mapping == nil {
-		if err := b.moveToMapping(ctx, heldBytes); err != nil {
+		if err := b.moveToMapping(); err != nil {
 			return err
 		}
 	} else if !b.memory.waitForMappingStep(ctx, len(b.data)) {
@@ -203,7 +216,7 @@ func (b *body) growInMapping(ctx context.Context, heldBytes int64) error {
 	return nil
 }
 
-func (b *body) moveToMapping(ctx context.Context, heldBytes int64) error {
+func (b *body) acquireSlot(ctx context.Context, heldBytes int64) error {
 	if !b.memory.addWaitingBytes(heldBytes, b.memory.maxWaitingBytes) {
 		return errBusy
 	}
@@ -213,20 +226,31 @@ func (b *body) moveToMapping(ctx context.Context, heldBytes int64) error {
 	if !b.memory.acquireMappingSlot(ctx) {
 		return errBusy
 	}
+	b.upload.holdsSlot.Store(true)
+	return nil
+}
+
+func (b *body) moveToMapping() error {
 	mapping, err := unix.Mmap(-1, 0, b.memory.maxRequestBytes+1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
-		b.memory.mappingSlot.Release(1)
 		return fmt.Errorf("%w: map memory: %w", errBusy, err)
 	}
 	b.memory.budget.AddMappedBytes(len(b.data))
 	data := slices.Clip(append(mapping[:0], b.data...))
-	b.release()
+	b.releaseBuffer()
 	b.releaseUnsizedBytes()
 	b.data, b.mapping = data, mapping
 	return nil
 }
 
 func (b *body) release() {
+	b.releaseBuffer()
+	if b.upload.holdsSlot.Swap(false) {
+		b.memory.mappingSlot.Release(1)
+	}
+}
+
+func (b *body) releaseBuffer() {
 	if b.pooled != nil {
 		capacity := cap(b.pooled.Bytes)
 		freeBodies[bits.Len(uint(capacity-1))].Put(b.pooled)
@@ -234,7 +258,6 @@ func (b *body) release() {
 	} else if b.mapping != nil {
 		_ = unix.Munmap(b.mapping) // It fails only for a range that is not mapped.
 		b.memory.budget.AddMappedBytes(-cap(b.data))
-		b.memory.mappingSlot.Release(1)
 	}
 	b.data, b.pooled, b.mapping = nil, nil, nil
 }

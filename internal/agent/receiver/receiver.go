@@ -3,24 +3,20 @@
 //
 // Requests are read concurrently within a memory bound, and decoded one at a time in their own memory. Every valid span
 // reaches the Sink before the response is sent, even if the rest of its request is malformed. The Sink is told of
-// every span that is refused: by trace if it is malformed, and as a loss on the whole host if its request was not read
-// to the end. A span that its sender gave no readable trace ID belongs to no trace (journal/otlp-ingest.md).
+// every span that is refused: by trace if its ID could be read, and otherwise as a loss on the whole host.
+// A span that its sender gave no readable trace ID belongs to no trace (journal/otlp-ingest.md).
 package receiver
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
@@ -40,11 +36,6 @@ const (
 	maxSourceBytes = 256 << 10
 	// readTimeout limits the time to receive a request, including admissionTimeout.
 	readTimeout = 20 * time.Second
-	// inflaterBytes estimates the memory of an inflater.
-	inflaterBytes      = 64 << 10
-	inflaterInputBytes = 16 << 10
-	// minInflaterCount inflaters are exempt from the budget.
-	minInflaterCount = 8
 )
 
 // Span is a span that passed otlp.ValidateSpan.
@@ -69,10 +60,13 @@ type Sink interface {
 	RecordWatermark(watermark counted.Watermark)
 	// MarkDropped records that the trace may lack a span.
 	MarkDropped(id model.TraceID) error
-	// MarkRefused records that a request with spans of these traces was refused. Its sender may repeat it.
+	// MarkRefused records that a request with spans of these traces was refused. Its sender may repeat it. The sink
+	// records a loss on the whole host if it cannot keep the IDs.
 	MarkRefused(ids []model.TraceID) error
 	// RecordLoss records that spans of unknown traces were refused just now.
 	RecordLoss()
+	// ExpectStockSpans gives the host the export wait of a stock SDK whose spans are refused.
+	ExpectStockSpans()
 	// FinishRequest follows the last span of a request.
 	FinishRequest()
 }
@@ -85,9 +79,8 @@ type Receiver struct {
 	requests         *prometheus.CounterVec
 	rejectedSpans    prometheus.Counter
 	memory           *requestMemory
-	maxJSONSpanBytes int          // It allows for the expansion of base64.
-	inflaters        sync.Pool    // Of *inflater.
-	inflaterCount    atomic.Int32 // In use.
+	maxJSONSpanBytes int // It allows for the expansion of base64.
+	decompressors    decompressorPool
 	searchSlots      *semaphore.Weighted
 	searchTimeout    time.Duration
 
@@ -102,6 +95,7 @@ type Receiver struct {
 // getKey returns the key that verifies the breadcrumbs of SDK plug-ins.
 func New(sink Sink, getKey func() *breadcrumb.Key, bufferBytes int64, budget *memlimit.Budget, backlog *Backlog, registry prometheus.Registerer) *Receiver {
 	factory := promauto.With(registry)
+	memory := newRequestMemory(bufferBytes, budget, backlog)
 	return &Receiver{
 		sink: sink, getKey: getKey, backlog: backlog,
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
@@ -110,7 +104,8 @@ func New(sink Sink, getKey func() *breadcrumb.Key, bufferBytes int64, budget *me
 		rejectedSpans: factory.NewCounter(prometheus.CounterOpts{
 			Name: "retrace_agent_otlp_rejected_spans_total", Help: "Malformed spans in OTLP requests.",
 		}),
-		memory:           newRequestMemory(bufferBytes, budget, backlog),
+		memory:           memory,
+		decompressors:    decompressorPool{memory: memory},
 		maxJSONSpanBytes: memlimit.GetMaxSpanBytes(bufferBytes) * 3 / 2,
 		searchSlots:      semaphore.NewWeighted(maxSearchCount),
 		searchTimeout:    searchTimeout,
@@ -125,57 +120,39 @@ type payload struct {
 	length int64 // As sent. It is negative if it is unknown.
 	// bufferedBytes is the most that the transport holds of the body while it is not read.
 	bufferedBytes int
-	isGzip        bool
+	compression   compression
 	isJSON        bool
 	// setReadDeadline ends a blocked read of reader. It is nil if the transport cannot do that.
 	setReadDeadline func(time.Time)
 }
 
-type inflater struct {
-	gzip.Reader
-	input           *bufio.Reader
-	source          io.LimitedReader // It only counts: N starts at math.MaxInt64.
-	compressedBytes int64            // Negative if it is unknown.
-}
-
-// estimateTotalBytes applies the compression ratio so far to compressedBytes. It is not positive if that is unknown.
-func (i *inflater) estimateTotalBytes(readBytes int) int64 {
-	consumedBytes := math.MaxInt64 - i.source.N - int64(i.input.Buffered())
-	return min(i.compressedBytes, MaxRequestBytes) * int64(readBytes) / max(consumedBytes, 1)
-}
-
-func (receiver *Receiver) readPayload(ctx context.Context, sent payload, content *body) error {
-	readContent := func(source io.Reader, expectedBytes int64, heldBytes int) error {
-		err := content.readFrom(ctx, source, expectedBytes, heldBytes)
+// readPayload fills content. After an error, it reports whether the sink has got every trace ID of the request.
+func (receiver *Receiver) readPayload(ctx context.Context, sent payload, content *body) (areTracesMarked bool, err error) {
+	u := &content.upload
+	u.source, sent.reader = sent.reader, u
+	if sent.setReadDeadline != nil {
+		u.interrupt = func() { sent.setReadDeadline(time.Now()) }
+	}
+	receiver.memory.uploads.addUpload(u)
+	defer receiver.memory.uploads.removeUpload(u)
+	source, expectedBytes, heldBytes := sent.reader, sent.length, sent.bufferedBytes
+	if sent.compression != compressionNone {
+		u.holdsMemory.Store(sent.compression == compressionZstd)
+		decompressed, release, err := receiver.decompressors.openContent(ctx, sent)
+		defer release()
 		if err != nil {
-			err = receiver.markRefusedTraces(ctx, sent, content.data, source, err)
+			return false, fmt.Errorf("decompress %s body: %w", sent.compression, err)
 		}
-		return err
+		source, expectedBytes, heldBytes = decompressed, -1, heldBytes+gzipDecoderBytes // The budget has a zstd decoder already.
 	}
-	if !sent.isGzip {
-		return readContent(sent.reader, sent.length, sent.bufferedBytes)
+	if err = content.readFrom(ctx, source, expectedBytes, heldBytes); err == nil {
+		return false, nil
 	}
-	activeCount := receiver.inflaterCount.Add(1)
-	defer receiver.inflaterCount.Add(-1)
-	pooled, _ := receiver.inflaters.Get().(*inflater)
-	if pooled == nil {
-		if activeCount > minInflaterCount && !receiver.memory.budget.CanAllocateForClient(inflaterBytes) {
-			return errBusy
-		}
-		pooled = &inflater{input: bufio.NewReaderSize(nil, inflaterInputBytes)}
+	areTracesMarked, err = receiver.markRefusedTraces(ctx, sent, content.data, source, err)
+	if sent.compression != compressionNone {
+		err = fmt.Errorf("decompress %s body: %w", sent.compression, err)
 	}
-	defer receiver.inflaters.Put(pooled)
-	pooled.source, pooled.compressedBytes = io.LimitedReader{R: sent.reader, N: math.MaxInt64}, sent.length
-	defer func() { pooled.source.R = nil }()
-	pooled.input.Reset(&pooled.source)
-	err := pooled.Reset(pooled.input)
-	if err == nil {
-		err = readContent(pooled, -1, sent.bufferedBytes+inflaterBytes)
-	}
-	if err != nil {
-		return fmt.Errorf("decompress gzip body: %w", err)
-	}
-	return nil
+	return areTracesMarked, err
 }
 
 // exportResponse has the count of rejected spans and the cause of the first.
@@ -198,16 +175,17 @@ func (receiver *Receiver) ingestRequest(ctx context.Context, sent payload) (expo
 	defer receiver.sink.FinishRequest()
 	content := body{memory: receiver.memory, isUnsized: sent.length < 0}
 	defer content.release()
-	err := receiver.readPayload(ctx, sent, &content)
+	areTracesMarked, err := receiver.readPayload(ctx, sent, &content)
 	defer receiver.backlog.startWait(ctx)()
 	receiver.decodeMutex.Lock()
 	defer receiver.decodeMutex.Unlock()
 	if err == nil {
-		err = receiver.storeSpans(content.data, sent.isJSON)
-	} else if errors.Is(err, errBusy) || errors.Is(err, errTooLarge) && mayBeOTLP(content.data, sent.isJSON) ||
-		receiver.containsSpan(content.data, sent.isJSON) {
-		// Input without any span is not a loss, so that stray requests do not make the host's traces incomplete.
-		receiver.sink.RecordLoss()
+		isForeign := isMislabelled(content.data, sent.isJSON) // The conversion of JSON overwrites the data.
+		if err = receiver.storeSpans(content.data, sent.isJSON); isForeign && err != nil {
+			receiver.recordUnreadableExport()
+		}
+	} else {
+		receiver.recordUnreadRequest(content.data, sent, areTracesMarked, err)
 	}
 	response, sinkErr := receiver.batcher.finishRequest()
 	if sinkErr != nil {
@@ -224,6 +202,24 @@ func (receiver *Receiver) ingestRequest(ctx context.Context, sent payload) (expo
 		receiver.requests.WithLabelValues("success").Inc()
 	}
 	return response, err
+}
+
+// recordUnreadRequest follows a read that failed with readErr after prefix. Input without any span is not a loss, so that stray
+// requests do not make the host's traces incomplete.
+func (receiver *Receiver) recordUnreadRequest(prefix []byte, sent payload, areTracesMarked bool, readErr error) {
+	// A sender that disconnects before its first byte has sent no export.
+	isEmpty := len(prefix) == 0 && sent.compression == compressionNone && !isRetryable(readErr) && !errors.Is(readErr, errTooLarge)
+	mayHoldSpans := errors.Is(readErr, errBusy) || mayBeOTLP(prefix, sent.isJSON) || receiver.containsSpan(prefix, sent.isJSON) || isMislabelled(prefix, sent.isJSON)
+	if isEmpty || !mayHoldSpans {
+		return
+	}
+	// The next batch will be refused too. A plug-in compresses nothing and stays within the size limit.
+	if !isRetryable(readErr) && (sent.compression != compressionNone || errors.Is(readErr, errTooLarge)) {
+		receiver.sink.ExpectStockSpans()
+	}
+	if !areTracesMarked {
+		receiver.sink.RecordLoss()
+	}
 }
 
 func (receiver *Receiver) storeSpans(request []byte, isJSON bool) (err error) {

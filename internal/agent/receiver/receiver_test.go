@@ -46,6 +46,7 @@ type effects struct {
 	SpanCount     int
 	Dropped       []model.TraceID
 	HostLoss      bool
+	IsRefused     bool // Some trace was marked as refused.
 }
 
 type recordingSink struct {
@@ -85,6 +86,8 @@ func (*recordingSink) CanHold(_ *otlp.Source, span []byte) bool { return len(spa
 
 func (*recordingSink) FinishRequest() {}
 
+func (*recordingSink) ExpectStockSpans() {}
+
 func compressBody(body []byte) []byte {
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)
@@ -97,8 +100,15 @@ func postBody(sink Sink, contentType, encoding string, body io.Reader) *httptest
 	request := httptest.NewRequest(http.MethodPost, "/v1/traces", body)
 	request.Header = http.Header{"Content-Type": {contentType}, "Content-Encoding": {encoding}}
 	recorder := httptest.NewRecorder()
-	New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry()).ServeHTTP(recorder, request)
+	newLargeReceiver(sink).ServeHTTP(recorder, request)
 	return recorder
+}
+
+// newLargeReceiver searches a refused request to its end, however slow the machine is.
+func newLargeReceiver(sink Sink) *Receiver {
+	receiver := New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry())
+	receiver.searchTimeout = time.Hour
+	return receiver
 }
 
 func exportHTTP(t *testing.T, body []byte, useGzip bool) effects {
@@ -124,7 +134,7 @@ func exportHTTP(t *testing.T, body []byte, useGzip bool) effects {
 }
 
 func startGRPC(t *testing.T, sink Sink, authorize func(string, string) error) *grpc.ClientConn {
-	return connectToServer(t, New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry()).NewGRPCServer(authorize))
+	return connectToServer(t, newLargeReceiver(sink).NewGRPCServer(authorize))
 }
 
 func exportGRPC(t *testing.T, body []byte, useGzip bool) effects {
@@ -182,7 +192,7 @@ func TestExport(t *testing.T) {
 		},
 		"truncated":                {pair[:len(pair)-1], effects{Code: codes.InvalidArgument, Dropped: []model.TraceID{otlptest.NewTraceID(1)}}},
 		"not protobuf":             {[]byte("not protobuf"), effects{Code: codes.InvalidArgument}},
-		"spans above the size cap": {bytes.Repeat(large, 2100), effects{Code: codes.ResourceExhausted, HostLoss: true}},
+		"spans above the size cap": {bytes.Repeat(large, 2100), effects{Code: codes.ResourceExhausted, IsRefused: true}},
 	} {
 		for protocol, export := range map[string]func(*testing.T, []byte, bool) effects{"http": exportHTTP, "grpc": exportGRPC} {
 			t.Run(name+"/"+protocol, func(t *testing.T) {
@@ -212,7 +222,7 @@ func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 	_, _ = writer.Write(large)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	if err := exportBody(ctx, bytes.NewReader(large)); !errors.Is(err, errBusy) || !sink.HostLoss {
+	if err := exportBody(ctx, bytes.NewReader(large)); !errors.Is(err, errBusy) || !sink.IsRefused {
 		t.Errorf("expected errBusy and a loss, actual %v and %+v", err, sink.effects)
 	}
 	err := errors.Join(exportBody(t.Context(), bytes.NewReader(small)), writer.Close(), <-stalledResult, exportBody(t.Context(), bytes.NewReader(large)))
@@ -233,7 +243,7 @@ func TestLargeGzipRequestWaitsWithoutFillingThePool(t *testing.T) {
 		compressed := compressBody(otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, spanCount)...))
 		content := body{memory: receiver.memory}
 		defer content.release()
-		err := receiver.readPayload(ctx, payload{reader: bytes.NewReader(compressed), length: int64(len(compressed)), isGzip: true}, &content)
+		_, err := receiver.readPayload(ctx, payload{reader: bytes.NewReader(compressed), length: int64(len(compressed)), compression: compressionGzip}, &content)
 		return cap(content.data), err
 	}
 	if heldBytes, err := readSpans(16_000); !errors.Is(err, errBusy) || heldBytes > 4*minBodyBytes {
@@ -255,7 +265,7 @@ func TestWaitingRequestsOfUnknownLengthDoNotFillThePool(t *testing.T) {
 		var senders errgroup.Group
 		for range requestCount {
 			senders.Go(func() error {
-				_, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(large), length: -1, isGzip: true})
+				_, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(large), length: -1, compression: compressionGzip})
 				return err
 			})
 		}
@@ -279,7 +289,7 @@ func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {
 	if _, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(usual), length: -1}); err != nil || sink.HostLoss {
 		t.Errorf("expected success, actual %v and %+v", err, sink.effects)
 	}
-	if _, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(bytes.Repeat(usual, 8)), length: -1}); !errors.Is(err, errBusy) || !sink.HostLoss {
+	if _, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(bytes.Repeat(usual, 8)), length: -1}); !errors.Is(err, errBusy) || !sink.IsRefused {
 		t.Errorf("expected errBusy and a loss, actual %v and %+v", err, sink.effects)
 	}
 }
@@ -302,9 +312,9 @@ func TestHTTPContent(t *testing.T) {
 		"truncated JSON": {contentTypeJSON, "", document[:100], 400, "decode OTLP/JSON", effects{Dropped: []model.TraceID{otlptest.NewTraceID(1)}}},
 		"empty objects":  {contentTypeJSON, "", `{"resourceSpans":[` + strings.Repeat("{},", 1<<20) + "{}]}", 200, "{", effects{}},
 		"inflating body": {contentTypeProtobuf, "gzip", string(compressBody(make([]byte, 2*MaxRequestBytes))), 413, "smaller batches", effects{}},
-		"not gzip":       {contentTypeJSON, "gzip", document, 400, "decompress gzip", effects{}},
-		"content type":   {"text/plain", "", document, 415, "Content-Type", effects{}},
-		"encoding":       {contentTypeJSON, "br", document, 415, "Content-Encoding", effects{}},
+		"not gzip":       {contentTypeJSON, "gzip", document, 400, "decompress gzip", effects{HostLoss: true}},
+		"content type":   {"text/plain", "", document, 415, "Content-Type", effects{HostLoss: true}},
+		"encoding":       {contentTypeJSON, "br", document, 415, "Content-Encoding", effects{HostLoss: true}},
 		"unknown length": {contentTypeProtobuf, "", strings.Repeat("\x00", MaxRequestBytes+1), 413, "smaller batches", effects{}},
 	} {
 		sink := new(recordingSink)

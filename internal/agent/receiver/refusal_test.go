@@ -61,7 +61,7 @@ func TestOversizedRequestIsALossEvenIfItsPrefixHasNoTraceID(t *testing.T) {
 	} {
 		sink := new(recordingSink)
 		require.Equal(t, http.StatusRequestEntityTooLarge, postBody(sink, test.contentType, "", strings.NewReader(test.body)).Code)
-		require.Equal(t, test.isLoss, sink.HostLoss, "%q", test.body[:20])
+		require.Equal(t, test.isLoss, sink.HostLoss || sink.IsRefused, "%q", test.body[:20])
 	}
 }
 

@@ -18,8 +18,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
 )
 
-// The host's loss interval covers only the traces whose period it overlaps. A refused request may also have a late span of a
-// finished trace, so it is searched for trace IDs in constant memory.
+// A refused request is searched for trace IDs in constant memory. If the search reaches its end, the refusal concerns only those
+// traces. Otherwise the host records a loss interval too, which does not cover the late spans of finished traces.
 const (
 	// searchTimeout keeps the refusal quick. With admissionTimeout it is below the default timeout of exporters.
 	searchTimeout = 1500 * time.Millisecond
@@ -39,11 +39,13 @@ var traceIDPath = []protowire.Number{1, 2, 2, 1}
 var errMalformedField = errors.New("malformed protobuf field")
 
 // markRefusedTraces passes the trace IDs of a request whose read has failed with readErr to the sink. prefix is the part that
-// was read, and rest is the decompressed remainder. It returns readErr, or errTooLarge in place of errBusy if no retry can succeed.
-func (receiver *Receiver) markRefusedTraces(ctx context.Context, sent payload, prefix []byte, rest io.Reader, readErr error) error {
+// was read, and rest is the decompressed remainder. It reports whether those were all IDs. It returns readErr, or errTooLarge
+// in place of errBusy if no retry can succeed.
+func (receiver *Receiver) markRefusedTraces(ctx context.Context, sent payload, prefix []byte, rest io.Reader, readErr error) (isComplete bool, err error) {
 	defer receiver.backlog.startWait(ctx)() // The loss is not recorded yet.
 	var source io.Reader = bytes.NewReader(prefix)
-	if (errors.Is(readErr, errTooLarge) || errors.Is(readErr, errBusy)) && receiver.searchSlots.TryAcquire(1) {
+	readsRest := (errors.Is(readErr, errTooLarge) || errors.Is(readErr, errBusy)) && receiver.searchSlots.TryAcquire(1)
+	if readsRest {
 		defer receiver.searchSlots.Release(1)
 		deadline := time.Now().Add(receiver.searchTimeout)
 		if source = io.MultiReader(source, deadlineReader{rest, deadline}); sent.setReadDeadline != nil {
@@ -68,19 +70,19 @@ func (receiver *Receiver) markRefusedTraces(ctx context.Context, sent payload, p
 	}
 	counter := &io.LimitedReader{R: source, N: math.MaxInt64}
 	if sent.isJSON {
-		searchJSON(bufio.NewReaderSize(&linkFilter{source: counter}, searchBufferBytes), addID)
+		isComplete = searchJSON(counter, addID)
 	} else {
-		input := bufio.NewReaderSize(counter, searchBufferBytes)
-		_ = (&fieldReader{input: input}).searchMessage(math.MaxInt64, traceIDPath, addID) // Every search ends with an error.
+		isComplete = searchProtobuf(counter, addID)
 	}
 	flushIDs()
+	isComplete = isComplete && readsRest && sinkErr == nil
 	if errors.Is(readErr, errBusy) {
 		unreadBytes := int64(receiver.memory.maxRequestBytes) + 1 - (math.MaxInt64 - counter.N)
 		if _, err := io.CopyN(io.Discard, source, max(unreadBytes, 0)); err == nil {
-			return receiver.memory.newTooLargeError()
+			return isComplete, receiver.memory.newTooLargeError()
 		}
 	}
-	return readErr
+	return isComplete, readErr
 }
 
 // deadlineReader fails the reads that start after its deadline.
@@ -101,6 +103,8 @@ type linkFilter struct {
 	source                io.Reader
 	depth                 int
 	isInString, isEscaped bool
+	isInSpanList          bool // The last value that started one level above a span is an array.
+	spanCount             int
 }
 
 func (f *linkFilter) Read(destination []byte) (int, error) {
@@ -114,7 +118,7 @@ func (f *linkFilter) Read(destination []byte) (int, error) {
 		case f.isInString:
 			f.isEscaped = character == '\\'
 		case character == '{' || character == '[':
-			f.depth++
+			f.enterValue(character)
 		case character == '}' || character == ']':
 			f.depth--
 		}
@@ -125,23 +129,53 @@ func (f *linkFilter) Read(destination []byte) (int, error) {
 	return length, err
 }
 
-func searchJSON(input *bufio.Reader, visit func(model.TraceID)) {
+func (f *linkFilter) enterValue(bracket byte) {
+	f.depth++
+	if f.depth == jsonSpanDepth-1 {
+		f.isInSpanList = bracket == '['
+	} else if f.depth == jsonSpanDepth && f.isInSpanList {
+		f.spanCount++
+	}
+}
+
+// searchJSON visits the trace ID of each span, and reports whether source is a whole document in which every span has one.
+func searchJSON(source io.Reader, visit func(model.TraceID)) (isComplete bool) {
+	filter, idCount := &linkFilter{source: source}, 0
+	input := bufio.NewReaderSize(filter, searchBufferBytes)
 	for {
 		text, err := input.Peek(input.Size())
 		for id := range otlpjson.FindTraceIDs(text) {
 			visit(id)
+			idCount++
 		}
 		if err != nil {
-			return
+			return err == io.EOF && filter.depth == 0 && idCount == filter.spanCount && idCount > 0
+		}
+		for range otlpjson.FindTraceIDs(text[len(text)-jsonOverlapBytes:]) {
+			idCount-- // The next round counts it again.
 		}
 		_, _ = input.Discard(len(text) - jsonOverlapBytes) // These bytes are buffered.
 	}
 }
 
+// searchProtobuf visits the trace ID of each span, and reports whether source is a whole, well-formed request.
+func searchProtobuf(source io.Reader, visit func(model.TraceID)) (isComplete bool) {
+	reader := fieldReader{input: bufio.NewReaderSize(source, searchBufferBytes)}
+	for {
+		if _, err := reader.input.Peek(1); err != nil {
+			return err == io.EOF && !reader.hasOddID && reader.offset > 0
+		}
+		if reader.searchField(traceIDPath, visit) != nil {
+			return false
+		}
+	}
+}
+
 // fieldReader reads protobuf fields from a stream. offset counts the consumed bytes.
 type fieldReader struct {
-	input  *bufio.Reader
-	offset uint64
+	input    *bufio.Reader
+	offset   uint64
+	hasOddID bool // A trace ID had another length than 16 bytes.
 }
 
 // ReadByte implements io.ByteReader.
@@ -174,27 +208,29 @@ func (r *fieldReader) readHeader() (number protowire.Number, wireType protowire.
 	return number, wireType, length, err
 }
 
-// searchMessage consumes the message that ends at endOffset, and visits each trace ID at path.
-func (r *fieldReader) searchMessage(endOffset uint64, path []protowire.Number, visit func(model.TraceID)) error {
-	for r.offset < endOffset {
-		number, wireType, length, err := r.readHeader()
-		if err != nil {
-			return err
-		}
-		var id model.TraceID
-		switch isOnPath := number == path[0] && wireType == protowire.BytesType; {
-		case isOnPath && len(path) > 1:
-			err, length = r.searchMessage(r.offset+length, path[1:], visit), 0
-		case isOnPath && length == uint64(len(id)):
-			if _, err = io.ReadFull(r.input, id[:]); err == nil {
-				visit(id)
-			}
-		default:
-			_, err = r.input.Discard(int(length))
-		}
-		if r.offset += length; err != nil {
-			return err
-		}
+// searchField consumes one field, and visits each trace ID at path.
+func (r *fieldReader) searchField(path []protowire.Number, visit func(model.TraceID)) error {
+	number, wireType, length, err := r.readHeader()
+	if err != nil {
+		return err
 	}
-	return nil
+	isOnPath, endOffset := number == path[0] && wireType == protowire.BytesType, r.offset+length
+	if isOnPath && len(path) > 1 {
+		for r.offset < endOffset && err == nil {
+			err = r.searchField(path[1:], visit)
+		}
+		if err == nil && r.offset != endOffset {
+			return errMalformedField
+		}
+		return err
+	}
+	r.offset = endOffset
+	var id model.TraceID
+	if !isOnPath || length != uint64(len(id)) {
+		r.hasOddID = r.hasOddID || isOnPath
+		_, err = r.input.Discard(int(length))
+	} else if _, err = io.ReadFull(r.input, id[:]); err == nil {
+		visit(id)
+	}
+	return err
 }

@@ -24,15 +24,21 @@ import (
 // refusalSink records the arguments of MarkRefused.
 type refusalSink struct {
 	recordingSink
-	refusedIDs []model.TraceID
+	refusedIDs        []model.TraceID
+	expectsStockSpans bool
 }
+
+func (sink *refusalSink) ExpectStockSpans() { sink.expectsStockSpans = true }
 
 func (sink *refusalSink) MarkRefused(ids []model.TraceID) error {
 	sink.refusedIDs = append(sink.refusedIDs, ids...)
 	return nil
 }
 
-func (*recordingSink) MarkRefused([]model.TraceID) error { return nil }
+func (sink *recordingSink) MarkRefused([]model.TraceID) error {
+	sink.update(func() { sink.IsRefused = true })
+	return nil
+}
 
 func newSmallReceiver(sink Sink) *Receiver {
 	return New(sink, getTestKey, 8*bytesize.MB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry())
@@ -70,13 +76,13 @@ func encodeTraces(t *testing.T, paddingBytes int, isJSON bool) (request []byte, 
 
 func TestSinkGetsEveryTraceIDOfARefusedRequest(t *testing.T) {
 	for expected, paddingBytes := range map[error]int{errTooLarge: 4_300_000, errBusy: 3_000_000} {
-		for _, format := range []payload{{}, {isJSON: true}, {isGzip: true}, {isJSON: true, isGzip: true}} {
-			t.Run(fmt.Sprintf("%v is_json=%v is_gzip=%v", expected, format.isJSON, format.isGzip), func(t *testing.T) {
+		for _, format := range []payload{{}, {isJSON: true}, {compression: compressionGzip}, {isJSON: true, compression: compressionGzip}} {
+			t.Run(fmt.Sprintf("%v is_json=%v compression=%v", expected, format.isJSON, format.compression), func(t *testing.T) {
 				sink := new(refusalSink)
 				receiver := newSmallReceiver(sink)
 				receiver.searchTimeout = readTimeout
 				request, ids := encodeTraces(t, paddingBytes, format.isJSON)
-				if format.isGzip {
+				if format.compression == compressionGzip {
 					request = compressBody(request)
 				}
 				if paddingBytes < receiver.memory.maxRequestBytes {
@@ -87,9 +93,20 @@ func TestSinkGetsEveryTraceIDOfARefusedRequest(t *testing.T) {
 				require.ErrorIs(t, err, expected)
 				slices.SortFunc(sink.refusedIDs, func(a, b model.TraceID) int { return bytes.Compare(a[:], b[:]) })
 				require.Equal(t, ids, slices.Compact(sink.refusedIDs))
+				require.False(t, sink.HostLoss, "the refusal concerns only these traces")
 			})
 		}
 	}
+}
+
+func TestRefusedRequestThatIsNotSearchedToItsEndIsALossOfAllTraces(t *testing.T) {
+	sink := new(refusalSink)
+	receiver := newSmallReceiver(sink)
+	require.True(t, receiver.searchSlots.TryAcquire(maxSearchCount))
+	request, _ := encodeTraces(t, 4_300_000, false)
+	_, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(request), length: int64(len(request))})
+	require.ErrorIs(t, err, errTooLarge)
+	require.True(t, sink.HostLoss)
 }
 
 func TestStalledSenderOfAnOversizedRequestGetsItsRefusal(t *testing.T) {
@@ -101,7 +118,7 @@ func TestStalledSenderOfAnOversizedRequestGetsItsRefusal(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), readTimeout*3/4)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = stalledWriter.Close() })
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, server.URL, io.MultiReader(bytes.NewReader(request[:3_000_000]), stalledReader))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, server.URL+exportPath, io.MultiReader(bytes.NewReader(request[:3_000_000]), stalledReader))
 	require.NoError(t, err)
 	post.Header.Set("Content-Type", contentTypeProtobuf)
 	post.ContentLength = int64(len(request))
@@ -116,7 +133,7 @@ func TestOversizedRequestIsNotRetryableWhileMemoryIsShort(t *testing.T) {
 		receiver := newSmallReceiver(new(refusalSink))
 		receiver.searchTimeout, receiver.memory.maxWaitingBytes = readTimeout, 0
 		request := compressBody(make([]byte, receiver.memory.maxRequestBytes+excessBytes))
-		_, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(request), length: int64(len(request)), isGzip: true})
+		_, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(request), length: int64(len(request)), compression: compressionGzip})
 		require.ErrorIs(t, err, expected)
 	}
 }
@@ -127,9 +144,9 @@ func TestOversizedRequestThatGetsNoMemoryIsALoss(t *testing.T) {
 		receiver := newSmallReceiver(sink)
 		receiver.searchTimeout, receiver.memory.maxWaitingBytes = readTimeout, 0
 		require.True(t, receiver.memory.pooledBytes.TryAcquire(minPoolBytes))
-		request, _ := encodeTraces(t, 4_300_000, isJSON)
+		request, ids := encodeTraces(t, 4_300_000, isJSON)
 		_, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(request), length: int64(len(request)), isJSON: isJSON})
 		require.ErrorIs(t, err, errTooLarge)
-		require.True(t, sink.HostLoss, "isJSON=%v", isJSON)
+		require.Subset(t, sink.refusedIDs, ids, "isJSON=%v", isJSON)
 	}
 }

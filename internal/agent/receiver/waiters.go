@@ -31,8 +31,12 @@ func (list *waiterList) applyChange(change func()) {
 }
 
 func (m *requestMemory) acquireMappingSlot(ctx context.Context) bool {
+	if m.mappingSlot.TryAcquire(1) {
+		return true
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer pollUntilStopped(ctx, m.reclaimMappingSlot)()
 	list := &m.waiters
 	list.applyChange(func() { list.cancelFuncs = append(list.cancelFuncs, &cancel) })
 	defer list.applyChange(func() {
@@ -48,5 +52,6 @@ func (m *requestMemory) waitForMappingStep(ctx context.Context, mappedBytes int)
 	}
 	m.waiters.applyChange(func() { m.waiters.isLimited = true })
 	defer m.waiters.applyChange(func() { m.waiters.isLimited = false })
+	defer pollUntilStopped(ctx, m.reclaimMemory)()
 	return m.budget.WaitForMappingCapacity(ctx, mappedBytes, mappingStepBytes)
 }

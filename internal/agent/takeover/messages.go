@@ -44,6 +44,8 @@ type Records struct {
 	Events     []model.Event   `json:"events,omitempty"`
 	DroppedIDs []model.TraceID `json:"dropped_ids,omitempty"`
 	RefusedIDs []model.TraceID `json:"refused_ids,omitempty"`
+	// HasStockInput says that a request of a stock SDK was refused.
+	HasStockInput bool `json:"has_stock_input,omitempty"`
 	// LossAge is the start of a period in which spans of unknown traces were lost.
 	LossAge   *time.Duration     `json:"loss_age_ns,omitempty"`
 	Watermark *counted.Watermark `json:"watermark,omitempty"`
