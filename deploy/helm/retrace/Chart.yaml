@@ -1,5 +1,5 @@
 apiVersion: v2
 name: retrace
 description: Retrace agents and coordinators
-version: 0.1.0
+version: 0.2.0
 appVersion: v0.1.0

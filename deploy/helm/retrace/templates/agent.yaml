@@ -1,8 +1,12 @@
-{{- $labels := include "retrace.labels" (list . "agent") -}}
+{{- if include "retrace.isOn" .Values.agent.enabled }}
+{{- $role := list . "agent" }}
+{{- $labels := include "retrace.labels" $role }}
+{{- $remedy := "set agent.namespace to one with the label pod-security.kubernetes.io/enforce=privileged" }}
+{{- include "retrace.requirePrivilegedNamespace" (list . (include "retrace.namespace" $role) $remedy) }}
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:
-  name: {{ .Release.Name }}-agent
+  {{- include "retrace.workloadMetadata" $role | nindent 2 }}
 spec:
   selector: {matchLabels: {{ $labels }}}
   updateStrategy:
@@ -14,22 +18,21 @@ spec:
   minReadySeconds: 20
   template:
     metadata:
-      labels: {{ $labels }}
-      annotations: {checksum/settings: {{ list .Values.agent.settings .Values.agent.rules | toYaml | sha256sum | quote }}}
+      {{- include "retrace.podMetadata" $role | nindent 6 }}
     spec:
-      enableServiceLinks: false # Their RETRACE_* variables would be read as settings.
+      {{- include "retrace.podSpec" $role | nindent 6 }}
+      {{- with .Values.agent.affinity }}
+      affinity: {{ toJson . }}
+      {{- end }}
       # An inherited listener stays in its network namespace, so both pods must use the host's. They declare no ports,
       # because the scheduler would then not place the new pod beside the old one.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
-      terminationGracePeriodSeconds: 35 # The agent drains for up to 25 s.
-      priorityClassName: {{ .Values.agent.priorityClassName | quote }}
+      terminationGracePeriodSeconds: 300 # The agent drains for as long as its pins are being stored.
       automountServiceAccountToken: false
-      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
-      tolerations: {{ toJson .Values.agent.tolerations }}
       securityContext: {runAsUser: 0} # The kubelet creates host paths as root.
       containers:
-        - {{ include "retrace.container" . | indent 10 | trim }}
+        - {{ include "retrace.container" $role | indent 10 | trim }}
           args:
             - agent
             - --takeover
@@ -43,11 +46,12 @@ spec:
             - --host-addresses=$(HOST_IP)
             - --grpc-address=0.0.0.0:4317
             - --http-address=0.0.0.0:4318
-            - --coordinators={{ include "retrace.peers" . }}
+            - --coordinators=$(PEERS)
             {{- if .Values.agent.rules }}
             - --rules=/settings/rules.yaml
             {{- end }}
           env:
+            - {{ include "retrace.peersVariable" . }}
             - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
           # A pod becomes ready once it has reached every shard, and stays ready: Kubernetes would replace all unready pods at
@@ -55,7 +59,6 @@ spec:
           startupProbe: {httpGet: {path: /readyz, port: 4318}, initialDelaySeconds: 10, periodSeconds: 5, failureThreshold: 1000000}
           livenessProbe: {httpGet: {path: /healthz, port: 4318}, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /healthz, port: 4318}}
-          resources: {{ toJson .Values.agent.resources }}
           volumeMounts:
             - {name: buffer, mountPath: /buffer}
             - {name: socket, mountPath: /run/retrace}
@@ -69,3 +72,4 @@ spec:
         - {name: data, hostPath: {path: /var/lib/{{ .Release.Name }}-agent, type: DirectoryOrCreate}}
         - {name: settings, configMap: {name: {{ .Release.Name }}-settings}}
         - {name: credentials, secret: {secretName: {{ .Values.agent.credentialsSecret }}}}
+{{- end }}
