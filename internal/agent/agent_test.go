@@ -35,7 +35,7 @@ import (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // newConfig returns the settings of an agent whose coordinator never answers.
-func newConfig(t *testing.T, arguments ...string) (config Config) {
+func newConfig(t testing.TB, arguments ...string) (config Config) {
 	directory, err := os.MkdirTemp("", "agent") // The path of t.TempDir may be too long for a Unix socket.
 	if err != nil {
 		t.Fatal(err)
@@ -57,7 +57,7 @@ func newConfig(t *testing.T, arguments ...string) (config Config) {
 	return config
 }
 
-func startAgent(t *testing.T, config Config) *Agent {
+func startAgent(t testing.TB, config Config) *Agent {
 	a, err := Start(config, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 	if err != nil {
 		t.Fatal(err)

@@ -39,6 +39,9 @@ const (
 	RoleService
 	// RoleWasDown marks an exception that applies to every trace with a gap. Only coordinators set it.
 	RoleWasDown
+	// RoleIdleExporter says that the host has had a stock SDK, and no longer imposes its export wait. That SDK may still hold a
+	// span, so a silence of the host starts earlier by the export wait.
+	RoleIdleExporter
 )
 
 // HostInfo is what an agent announces and what the host registry keeps.

@@ -52,12 +52,18 @@ func GetReleaseAt(t testing.TB, commit string) Release {
 	return release
 }
 
-// BuildWithRelease compiles the main package in programDirectory, usually under testdata, as a part of the module of
-// ReleaseCommit. The program can import the release's internal packages. It returns the path of the executable.
+// BuildWithRelease is BuildWithReleaseAt for ReleaseCommit.
 func BuildWithRelease(t testing.TB, programDirectory string) string {
 	t.Helper()
+	return BuildWithReleaseAt(t, ReleaseCommit, programDirectory)
+}
+
+// BuildWithReleaseAt compiles the main package in programDirectory, usually under testdata, as a part of the module of
+// commit. The program can import the release's internal packages. It returns the path of the executable.
+func BuildWithReleaseAt(t testing.TB, commit, programDirectory string) string {
+	t.Helper()
 	moduleDirectory, binary := t.TempDir(), filepath.Join(t.TempDir(), filepath.Base(programDirectory))
-	extractRelease(t, ReleaseCommit, moduleDirectory)
+	extractRelease(t, commit, moduleDirectory)
 	require.NoError(t, os.CopyFS(filepath.Join(moduleDirectory, "cmd", "program"), os.DirFS(programDirectory)))
 	buildPackage(t, moduleDirectory, "./cmd/program", binary)
 	return binary
@@ -77,4 +83,12 @@ func buildPackage(t testing.TB, moduleDirectory, packagePath, binary string) {
 	command.Dir = moduleDirectory
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "build %s in %s: %s", packagePath, moduleDirectory, output)
+}
+
+// BuildProgram compiles the main package in programDirectory with the current source, and returns the path of the executable.
+func BuildProgram(t testing.TB, programDirectory string) string {
+	t.Helper()
+	binary := filepath.Join(t.TempDir(), filepath.Base(programDirectory))
+	buildPackage(t, programDirectory, ".", binary)
+	return binary
 }
