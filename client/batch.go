@@ -45,7 +45,16 @@ type BatchRequest struct {
 // GetTraces reads up to MaxBatchSize traces in one request, at a fraction of the cost of GetTrace.
 // The result has one element per ID, which is nil if no trigger was accepted or retention expired it.
 func (c *Client) GetTraces(ctx context.Context, ids []TraceID) ([]*Trace, error) {
-	response, err := c.sendRequest(ctx, http.MethodPost, "/api/v1/traces/batch", BatchRequest{TraceIDs: ids, FormatVersion: BatchFormatVersion})
+	return c.readBatch(ctx, "/api/v1/traces/batch", ids)
+}
+
+// GetTracesWithoutPromotion is GetTraces that does not hasten the collection of a deferred trace, or wait for it.
+func (c *Client) GetTracesWithoutPromotion(ctx context.Context, ids []TraceID) ([]*Trace, error) {
+	return c.readBatch(ctx, "/api/v1/traces/batch?promote=false", ids)
+}
+
+func (c *Client) readBatch(ctx context.Context, path string, ids []TraceID) ([]*Trace, error) {
+	response, err := c.sendRequest(ctx, http.MethodPost, path, BatchRequest{TraceIDs: ids, FormatVersion: BatchFormatVersion})
 	if err != nil {
 		return nil, err
 	}

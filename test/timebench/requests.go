@@ -57,7 +57,7 @@ func newRequestLog(traffic *workload.Workload, nodes *nodeMonitor) *requestLog {
 
 // recordAnswer keeps the acceptances of first sources, whose key is the request index.
 func (l *requestLog) recordAnswer(key ledger.Key, answer ledger.Answer, delay time.Duration) {
-	if answer == ledger.Accepted && key < ledger.Key(len(l.answerDelays)) {
+	if answer.IsAccepted() && key < ledger.Key(len(l.answerDelays)) {
 		l.answerDelays[key].Store(int64(delay))
 	}
 }

@@ -13,7 +13,8 @@ const protectedHistoryShare = 0.75
 
 // findLossAfterAcceptance applies the rule lost_after_acceptance of scenarios/FORMAT.md to every accepted trigger of a
 // request. It follows compareSpans.
-func (w *worker) findLossAfterAcceptance(request *workload.Request, trace *client.Trace) *violation {
+func (w *worker) findLossAfterAcceptance(o *outcome, trace *client.Trace) *violation {
+	request := o.request
 	for index := range request.Sources {
 		acceptance, isAccepted := w.boundAcceptance(request, trace, index)
 		if !isAccepted {
@@ -25,8 +26,14 @@ func (w *worker) findLossAfterAcceptance(request *workload.Request, trace *clien
 			}
 			log := w.getHostLog(host)
 			deliveryTime, history := log.GetDeliveryTime(host, spanTime), log.GetHistory(host, acceptance.start, acceptance.end)
-			if deliveryTime > acceptance.start || (acceptance.end-spanTime).Seconds() >= protectedHistoryShare*history.Seconds() ||
-				w.faults.silenceByHost[host].overlapsInterval(spanTime, log.GetOverwriteTime(host, deliveryTime)) {
+			if deliveryTime > acceptance.start || (acceptance.end-spanTime).Seconds() >= protectedHistoryShare*history.Seconds() {
+				continue
+			}
+			exemptUntil := log.GetOverwriteTime(host, deliveryTime)
+			if o.deferral.isDeferred {
+				exemptUntil = max(exemptUntil, w.getDeliveryDeadline(o.deferral, trace))
+			}
+			if w.faults.silenceByHost[host].overlapsInterval(spanTime, exemptUntil) {
 				continue
 			}
 			entries := slices.DeleteFunc(slices.Clone(trace.Missing), func(entry client.Missing) bool { return entry.Host != w.workload.HostNames[host] })
@@ -60,5 +67,5 @@ func (w *worker) boundAcceptance(request *workload.Request, trace *client.Trace,
 			break
 		}
 	}
-	return acceptance, w.answers.GetAnswer(key) == ledger.Accepted
+	return acceptance, w.answers.GetAnswer(key).IsAccepted()
 }

@@ -14,8 +14,8 @@ import (
 
 // newStoreWithLoss returns a store whose first request lacks the spans of its last visit, and lists that host. They are
 // written within the first 0.3 s, and are 1 s to 1.2 s old at the acceptance.
-func newStoreWithLoss(t *testing.T, historyS float64) *fakeStore {
-	store := newFakeStore(t, "triggers.0.delay_ms=1000", "triggers.0.source_count=2")
+func newStoreWithLoss(t *testing.T, historyS float64, overrides ...string) *fakeStore {
+	store := newFakeStore(t, append(overrides, "triggers.0.delay_ms=1000", "triggers.0.source_count=2")...)
 	store.traces[0].markIncomplete(3, 3)
 	for host := range store.workload.Hosts {
 		for sampleTime := time.Duration(0); sampleTime < 5*time.Second; sampleTime += time.Second / 2 {

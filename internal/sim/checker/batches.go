@@ -57,6 +57,9 @@ func (c *Checker) splitStream(stream *workload.Stream, shardCount int) iter.Seq[
 		}
 		for cursor := stream.NewCursor(); cursor.IsValid(); {
 			for flushTime := cursor.Start + flushInterval; cursor.Start <= flushTime; cursor.Advance() {
+				if !cursor.IsTriggered() {
+					continue
+				}
 				shard := cursor.GetTraceID().Shard(len(byShard))
 				if byShard[shard] = append(byShard[shard], cursor.Arrival); len(byShard[shard]) == batchSize && !flushShard(shard) {
 					return

@@ -22,7 +22,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 )
 
-// TraceReader has the contract of client.Client.GetTraces.
+// TraceReader has the contract of client.Client.GetTracesWithoutPromotion.
 type TraceReader interface {
 	GetTraces(ctx context.Context, ids []client.TraceID) ([]*client.Trace, error)
 }
@@ -45,6 +45,7 @@ type Checker struct {
 	getHostLog     func(host int) *hostlog.Log
 	clock          *clock.Clock
 	endTime        time.Duration
+	peak           report.Interval
 	drainExtension time.Duration
 	isContinuous   bool
 	hostIndexes    map[string]int
@@ -52,9 +53,12 @@ type Checker struct {
 }
 
 // New returns the checker of a machine whose generator records into answers. getHostLog returns the log of a host's
-// machine, and is called only for a host whose span is absent and for the source of that request.
+// machine, and is called only for a host with a stock SDK, a host whose span is absent, and the source of that request.
 func New(w *workload.Workload, machine workload.Machine, answers *ledger.Ledger, getHostLog func(host int) *hostlog.Log, runClock *clock.Clock) *Checker {
-	c := &Checker{workload: w, machine: machine, answers: answers, getHostLog: getHostLog, clock: runClock, endTime: w.Scenario.GetEndTime(), hostIndexes: map[string]int{}}
+	c := &Checker{
+		workload: w, machine: machine, answers: answers, getHostLog: getHostLog, clock: runClock,
+		endTime: w.Scenario.GetEndTime(), peak: report.FindPeak(w.Scenario), hostIndexes: map[string]int{},
+	}
 	for index, name := range w.HostNames {
 		c.hostIndexes[name] = index
 	}
@@ -102,6 +106,10 @@ func (c *Checker) isFinished(trace *client.Trace) bool {
 	return trace != nil && trace.Status != client.StatusCollecting && !c.isAfterDrain(cmp.Or(trace.FirstFinishedAt, trace.FinishedAt))
 }
 
+func (c *Checker) getFirstFinishTime(trace *client.Trace) time.Duration {
+	return c.clock.ConvertTimestamp(cmp.Or(trace.FirstFinishedAt, trace.FinishedAt))
+}
+
 func (c *Checker) isAfterDrain(timestamp time.Time) bool {
 	return c.clock.ConvertTimestamp(timestamp) > c.endTime+c.drainExtension
 }
@@ -109,7 +117,7 @@ func (c *Checker) isAfterDrain(timestamp time.Time) bool {
 // isAccepted reports whether the ledger has the source's trigger as accepted, or recorded lists its host.
 func (c *Checker) isAccepted(request *workload.Request, sourceIndex int, recorded []client.Trigger) bool {
 	host := c.workload.HostNames[request.Sources[sourceIndex].Host]
-	return c.answers.GetAnswer(ledger.NewKey(request.Index, sourceIndex)) == ledger.Accepted ||
+	return c.answers.GetAnswer(ledger.NewKey(request.Index, sourceIndex)).IsAccepted() ||
 		slices.ContainsFunc(recorded, func(trigger client.Trigger) bool { return trigger.Host == host })
 }
 

@@ -49,7 +49,8 @@ type storedSpan struct {
 
 type storedTrace struct {
 	client.Trace
-	spans []storedSpan
+	spans    []storedSpan
+	storedAt time.Time // In a live store, it has no span before then.
 }
 
 // fakeStore starts with a correct trace for each request. Hosts and spans are in the order of the visits.
@@ -63,6 +64,7 @@ type fakeStore struct {
 	log         *hostlog.Log // Every span reaches its agent at once. No host has a history.
 	answerDelay time.Duration
 	retention   time.Duration // Unless zero, a trace is deleted this long after its FinishedAt.
+	isUnstored  map[int]bool  // By request index: the answer is stored: false.
 	isLive      bool          // A trace is collecting until its FinishedAt.
 }
 
@@ -72,7 +74,7 @@ func newFakeStore(t testing.TB, overrides ...string) *fakeStore {
 		t.Fatal(err)
 	}
 	w, epoch := workload.New(parsed), time.Now()
-	store := &fakeStore{workload: w, clock: clock.New(epoch, 0), refused: map[ledger.Key]bool{}, log: hostlog.New(0, time.Millisecond)}
+	store := &fakeStore{workload: w, clock: clock.New(epoch, 0), refused: map[ledger.Key]bool{}, isUnstored: map[int]bool{}, log: hostlog.New(0, time.Millisecond)}
 	for tickTime := time.Duration(0); tickTime <= parsed.GetEndTime(); tickTime += time.Millisecond {
 		store.log.AddTick(tickTime)
 	}
@@ -121,6 +123,12 @@ func (s *fakeStore) GetTraces(_ context.Context, ids []client.TraceID) ([]*clien
 		if s.isLive && time.Now().Before(stored.FinishedAt) {
 			traces[index].Status = client.StatusCollecting
 		}
+		if s.isLive && time.Now().Before(stored.storedAt) {
+			traces[index].Protobuf = nil
+		}
+		if s.isLive && time.Now().Before(stored.GrantedAt) {
+			traces[index].Deferred, traces[index].GrantedAt = true, time.Time{}
+		}
 	}
 	return traces, s.readErr
 }
@@ -133,6 +141,8 @@ func (s *fakeStore) newChecker(machine workload.Machine) *Checker {
 			key, answer := ledger.NewKey(cursor.Index, sourceIndex), ledger.Accepted
 			if s.refused[key] {
 				answer = ledger.Overloaded
+			} else if s.isUnstored[cursor.Index] {
+				answer = ledger.AcceptedUnstored
 			}
 			answers.RecordAnswer(key, answer, s.answerDelay)
 		}

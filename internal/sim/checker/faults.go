@@ -65,6 +65,7 @@ type faultIndex struct {
 	silenceByHost   []intervalSet // The agent sends nothing to the coordinators.
 	stopsByHost     []intervalSet // The agent may read nothing from its services.
 
+	deadHostPeriods   intervalSet // Some agent is silent. One that has crashed stays so.
 	coordinatorFaults intervalSet // Some shard may be unable to commit.
 }
 
@@ -100,6 +101,11 @@ func (index *faultIndex) addFault(host int, fault *report.Fault, period interval
 	index.faultsByService[index.hosts[host].Service].addInterval(period)
 	if fault.Action != scenario.ActionSlow {
 		index.silenceByHost[host].addInterval(period)
+		dead := period
+		if fault.Action == scenario.ActionCrash {
+			dead.end = workload.Never / 2 // addInterval adds a margin.
+		}
+		index.deadHostPeriods.addInterval(dead)
 	}
 	if fault.Action != scenario.ActionPartition {
 		index.stopsByHost[host].addInterval(period)
@@ -124,6 +130,22 @@ func (index *faultIndex) classifyRequest(request *workload.Request) (isUnaffecte
 			!index.faultsByService[index.hosts[visit.Host].Service].overlapsInterval(request.Start-relatedBefore, lastEvent+relatedAfter)
 	}
 	return true, isUnrelated
+}
+
+// isSampleUnaffected is classifyRequest for a polled request. A deferred one is also affected if a host falls silent
+// before a read has its spans, and within maxFinishTime of the grant.
+func (index *faultIndex) isSampleUnaffected(polled *sample) bool {
+	isUnaffected, _ := index.classifyRequest(&polled.request)
+	if !isUnaffected || !polled.deferral.isDeferred {
+		return isUnaffected
+	}
+	deadline := min(polled.deferral.grantTime, workload.Never-maxFinishTime) + maxFinishTime
+	for visit, storedTime := range polled.storedTimes {
+		if index.silenceByHost[polled.request.Visits[visit].Host].overlapsInterval(polled.request.Start, min(storedTime, deadline)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (index *faultIndex) explainsLoss(loss *Loss) bool {

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"time"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
@@ -22,35 +24,36 @@ func (p *poller) checkFirstRead(request *workload.Request, trace *client.Trace, 
 	if found == nil {
 		found = p.verifyMissingEntries(request, trace)
 	}
-	if found != nil {
-		p.result.violations.AddRequest(firstReadPrefix+found.kind, func() report.Sample { return newSample(request, trigger.Time, found.detail) })
-		return
+	if found == nil {
+		for _, loss := range p.listLosses(request, trace, trigger.Time) {
+			p.losses = append(p.losses, firstReadLoss{loss, newSample(request, trigger.Time, loss.Detail), trigger})
+		}
+		found = p.verifyGap(request, trace)
 	}
-	for _, loss := range p.listLosses(request, trace, trigger.Time) {
-		p.result.losses = append(p.result.losses, firstReadLoss{loss, newSample(request, trigger.Time, loss.Detail), trigger})
+	if found != nil {
+		p.violations.AddRequest(firstReadPrefix+found.kind, func() report.Sample { return newSample(request, trigger.Time, found.detail) })
 	}
 }
 
-// RecordPolling adds the latencies and violations of polled to outcomes.
-func (c *Checker) RecordPolling(outcomes *report.Outcomes, polled *PollResult, faults []report.Fault) {
-	for name, latencies := range polled.latencies {
-		outcomes.Triggers[name].ReadableLatency, outcomes.Triggers[name].StoredLatency = latencies.finished, latencies.stored
-	}
-	outcomes.Violations.Merge(polled.violations)
-	index, isReported := c.newFaultIndex(faults), map[client.TraceID]bool{}
-	for _, loss := range polled.losses {
-		if !isReported[loss.sample.TraceID] && !index.explainsLoss(&loss.Loss) && c.hadReachedAgent(&loss, index) {
+func (c *Checker) recordFirstReadLosses(outcomes *report.Outcomes, losses []firstReadLoss, faults *faultIndex) {
+	isReported := map[client.TraceID]bool{}
+	for _, loss := range losses {
+		if isReported[loss.sample.TraceID] || !loss.WasWritten || faults.explainsLoss(&loss.Loss) {
+			continue
+		}
+		if c.hadReachedAgent(int(loss.Host), loss.SpanTime, loss.trigger, faults) {
 			isReported[loss.sample.TraceID] = true
 			outcomes.Violations.AddRequest(firstReadPrefix+loss.Kind, func() report.Sample { return loss.sample })
 		}
 	}
 }
 
-func (c *Checker) hadReachedAgent(loss *firstReadLoss, faults *faultIndex) bool {
-	submissionTime := c.getHostLog(loss.trigger.Host).GetWriteTime(loss.trigger.Time)
-	deliveryTime := c.getHostLog(int(loss.Host)).GetDeliveryTime(int(loss.Host), loss.SpanTime)
-	if !loss.WasWritten || deliveryTime > submissionTime || submissionTime == workload.Never {
+// hadReachedAgent reports whether the agent of host had the span of spanTime when trigger was submitted.
+func (c *Checker) hadReachedAgent(host int, spanTime time.Duration, trigger workload.Source, faults *faultIndex) bool {
+	submissionTime := c.getHostLog(trigger.Host).GetWriteTime(trigger.Time)
+	deliveryTime := c.getHostLog(host).GetDeliveryTime(host, spanTime)
+	if deliveryTime > submissionTime || submissionTime == workload.Never {
 		return false
 	}
-	return !c.workload.Hosts[loss.Host].Ingest.UsesQueue() || !faults.stopsByHost[loss.Host].coversInterval(deliveryTime+queueReadDelay, submissionTime)
+	return !c.workload.Hosts[host].Ingest.UsesQueue() || !faults.stopsByHost[host].coversInterval(deliveryTime+queueReadDelay, submissionTime)
 }

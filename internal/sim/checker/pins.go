@@ -11,6 +11,8 @@ import (
 // hostPin is the state of one host in the latest request.
 type hostPin struct {
 	latency time.Duration
+	// exportDelay is the time from the trigger until a stock SDK had exported the earlier spans, which is not part of latency.
+	exportDelay time.Duration
 	// isPending says that the host had written a span before the trigger, and has not been counted yet.
 	isPending bool
 }
@@ -31,7 +33,12 @@ func (w *worker) measurePinLatency(o *outcome, trace *client.Trace) {
 	o.pinLatency = 0
 	for index := range visits {
 		if pin := &w.hostPins[visits[index].Host]; pin.isPending {
-			if pin.isPending, o.pinLatency = false, max(o.pinLatency, pin.latency); o.hasPinLatency() {
+			pin.isPending = false
+			if pin.latency != report.InfiniteLatency {
+				pin.latency -= pin.exportDelay
+			}
+			o.pinLatency = max(o.pinLatency, pin.latency)
+			if o.hasPinLatency() {
 				w.outcomes.HostLags.AddSample(int(visits[index].Host), o.triggerTime, pin.latency)
 			}
 		}
@@ -43,6 +50,7 @@ func (w *worker) markWritingHosts(request *workload.Request, triggerTime time.Du
 	for index := range request.Visits {
 		visit := &request.Visits[index]
 		pin := &w.hostPins[visit.Host]
+		pin.exportDelay = max(pin.exportDelay, w.getArrivalTime(request, visit, triggerTime)-triggerTime)
 		if pin.isPending = pin.isPending || visit.GetSpanTime(0) <= triggerTime; w.lossTimes[index] <= triggerTime {
 			pin.latency = report.InfiniteLatency
 		}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 )
 
@@ -21,133 +23,140 @@ const (
 	recentLatencyCount = 32
 )
 
-// PollResult is what polling finds during a run.
-type PollResult struct {
-	losses     []firstReadLoss
-	violations report.Findings
-	latencies  map[string]*pollLatencies // By trigger name.
-}
+// PollResult is what polling finds during a run. RecordPolling evaluates it, once the deliveries and faults are known.
+type PollResult struct{ pollers []*poller }
 
-// pollLatencies are the times from the trigger until a read returned every earlier span, and a finished status.
-type pollLatencies struct{ stored, finished report.Histogram }
-
-type readableSample struct {
-	request                        workload.Request
-	spanBytes                      int
-	nextPoll                       time.Duration
-	storedLatency, finishedLatency time.Duration // InfiniteLatency until they are measured.
-}
-
-func (sample *readableSample) isStored() bool { return sample.storedLatency != report.InfiniteLatency }
-func (sample *readableSample) isFinished() bool {
-	return sample.finishedLatency != report.InfiniteLatency
-}
-
+// poller reads the samples of one phase, so that the backlog of a storm does not delay the reads of another phase.
 type poller struct {
 	verifier
-	result                       PollResult
-	recentStored, recentFinished []time.Duration
+	stream *workload.Stream
+	// stride is the number of triggered requests for which one sample stands.
+	stride           int
+	samples, pending []*sample
+	recentFinished   []time.Duration
+	losses           []firstReadLoss
+	violations       report.Findings
 }
 
 // PollSamples polls for a sample of the accepted requests until the end of the drain, and checks the first finished
 // read of each. Polling can only overestimate their latencies.
 func (c *Checker) PollSamples(ctx context.Context, reader TraceReader) *PollResult {
-	p := &poller{
-		verifier: c.newVerifier(), result: PollResult{violations: report.Findings{}, latencies: map[string]*pollLatencies{}},
-		recentStored: make([]time.Duration, recentLatencyCount), recentFinished: make([]time.Duration, recentLatencyCount),
-	}
-	var cursors []*workload.Cursor
+	var result PollResult
+	var polling sync.WaitGroup
 	for _, stream := range c.workload.GetPhaseStreams() {
-		p.result.latencies[stream.Phase.Name] = &pollLatencies{}
-		cursors = append(cursors, stream.NewCursor())
-	}
-	var pending []*readableSample
-	builder := c.workload.NewBuilder()
-	for now := time.Duration(0); now < c.endTime && c.clock.WaitUntil(ctx, now); {
-		for _, cursor := range cursors {
-			pending = append(pending, c.selectSamples(builder, cursor, now)...)
+		p := &poller{
+			verifier: c.newVerifier(), stream: stream, stride: int(math.Ceil(stream.Phase.GetTriggerRate() / samplesPerS)),
+			recentFinished: make([]time.Duration, recentLatencyCount), violations: report.Findings{},
 		}
-		p.readSamples(ctx, reader, pending, now)
-		pending = slices.DeleteFunc(pending, (*readableSample).isFinished)
-		now = max(now+max(minPollInterval, slices.Min(p.recentStored)/pollBackoffDivisor), c.clock.GetTime())
+		result.pollers = append(result.pollers, p)
+		polling.Go(func() { p.pollUntilFinished(ctx, reader) })
 	}
-	for _, sample := range pending {
-		if _, isAccepted := c.findFirstTrigger(&sample.request, nil); isAccepted {
-			p.recordLatencies(sample)
-		}
-	}
-	return &p.result
+	polling.Wait()
+	return &result
 }
 
-func (p *poller) recordLatencies(sample *readableSample) {
-	latencies := p.result.latencies[sample.request.Stream.Phase.Name]
-	latencies.stored.AddSample(sample.storedLatency)
-	latencies.finished.AddSample(sample.finishedLatency)
+func (p *poller) pollUntilFinished(ctx context.Context, reader TraceReader) {
+	cursor, builder := p.stream.NewCursor(), p.workload.NewBuilder()
+	for now := max(0, cursor.Start); now < p.endTime && p.clock.WaitUntil(ctx, now); {
+		p.selectSamples(builder, cursor, now)
+		for p.readSamples(ctx, reader, now) {
+			p.pending = slices.DeleteFunc(p.pending, (*sample).isDone)
+		}
+		if !cursor.IsValid() && len(p.pending) == 0 {
+			return
+		}
+		now = max(now+minPollInterval, p.clock.GetTime())
+	}
 }
 
 // selectSamples advances cursor to now.
-func (c *Checker) selectSamples(builder *workload.Builder, cursor *workload.Cursor, now time.Duration) (samples []*readableSample) {
-	stride := int(math.Ceil(cursor.Stream.RatePerS / samplesPerS))
+func (p *poller) selectSamples(builder *workload.Builder, cursor *workload.Cursor, now time.Duration) {
 	for ; cursor.Start <= now; cursor.Advance() {
-		if cursor.Index%stride != 0 {
+		if !cursor.IsTriggered() || cursor.Index%p.stride != 0 {
 			continue
 		}
-		if request := *builder.BuildRequest(cursor.Arrival); c.machine.HasHost(request.Sources[0].Host) {
-			request.Visits, request.Calls, request.Sources = slices.Clone(request.Visits), slices.Clone(request.Calls), slices.Clone(request.Sources)
-			samples = append(samples, &readableSample{
-				request: request, spanBytes: request.EstimateSpanBytes(), storedLatency: report.InfiniteLatency, finishedLatency: report.InfiniteLatency,
-			})
+		if request := builder.BuildRequest(cursor.Arrival); p.machine.HasHost(request.Sources[0].Host) {
+			added := newPolledSample(request)
+			p.samples, p.pending = append(p.samples, added), append(p.pending, added)
 		}
 	}
-	return samples
 }
 
-// readSamples reads the samples that are due, as many as fit in one request.
-func (p *poller) readSamples(ctx context.Context, reader TraceReader, pending []*readableSample, now time.Duration) {
-	var due []*readableSample
-	var ids []client.TraceID
-	var batchBytes int
-	for _, sample := range pending {
-		if sample.nextPoll > now || len(ids) == client.MaxBatchSize || batchBytes >= targetBatchBytes {
-			continue
-		}
-		trigger, isAccepted := p.findFirstTrigger(&sample.request, nil)
-		age := now - trigger.Time
-		if sample.isStored() {
-			age = max(age, slices.Min(p.recentFinished))
-		}
-		if sample.nextPoll = max(trigger.Time, now+age/pollBackoffDivisor); isAccepted {
-			due, ids = append(due, sample), append(ids, sample.request.TraceID)
-			batchBytes += sample.spanBytes
-		}
-	}
+// readSamples reads the samples that are due at now, as many as fit in one request. It reports whether any was due.
+func (p *poller) readSamples(ctx context.Context, reader TraceReader, now time.Duration) bool {
+	due := p.takeDueSamples(now)
 	if len(due) == 0 {
-		return
+		return false
 	}
+	ids := make([]client.TraceID, len(due))
+	for index, next := range due {
+		ids[index] = next.request.TraceID
+	}
+	startTime := p.clock.GetTime()
 	traces, err := reader.GetTraces(ctx, ids)
 	if err != nil {
-		return // The traces are not readable yet.
+		return false // The traces are not readable yet.
 	}
-	readTime := p.clock.GetTime()
+	endTime := p.clock.GetTime()
 	for index, trace := range traces {
-		if trace != nil {
-			p.inspectTrace(due[index], trace, readTime)
+		p.inspectTrace(due[index], trace, interval{startTime, endTime})
+	}
+	return true
+}
+
+func (p *poller) takeDueSamples(now time.Duration) (due []*sample) {
+	var batchBytes int
+	for _, next := range p.pending {
+		if len(due) == client.MaxBatchSize || batchBytes >= targetBatchBytes {
+			break
 		}
+		if next.nextPoll > now {
+			continue
+		}
+		trigger, isAccepted := p.findFirstTrigger(&next.request, nil)
+		next.nextPoll = max(trigger.Time, now+max(1, p.getBackoffAge(next, now-trigger.Time)/pollBackoffDivisor))
+		if isAccepted {
+			due = append(due, next)
+			next.wasAnsweredStored = p.isAnsweredStored(&next.request)
+			if next.deferral.grantTime != workload.Never { // A trace that waits for its grant has no spans to read.
+				batchBytes += next.spanBytes
+			}
+		}
+	}
+	return due
+}
+
+// getBackoffAge returns the duration of which the next poll interval is a fraction: at least the sample's age, and more
+// if what it waits for is known to be slow.
+func (p *poller) getBackoffAge(polled *sample, age time.Duration) time.Duration {
+	switch {
+	case polled.isStored():
+		return max(age, slices.Min(p.recentFinished))
+	case polled.awaitsOnlyExports:
+		return max(age, scenario.ToDuration(p.workload.Scenario.ExportDelayMS/1000)/2)
+	default:
+		return age
 	}
 }
 
-func (p *poller) inspectTrace(sample *readableSample, trace *client.Trace, readTime time.Duration) {
+// inspectTrace takes the result of a read that lasted for the period read. trace is nil if it was not found.
+func (p *poller) inspectTrace(polled *sample, trace *client.Trace, read interval) {
+	request := &polled.request
+	if trace == nil {
+		trace = &client.Trace{Status: client.StatusCollecting}
+	}
 	// During the run, the ledger lacks the answers to other machines' triggers.
-	trigger, _ := p.findFirstTrigger(&sample.request, trace.Triggers)
-	found := p.compareSpans(&sample.request, trace.Protobuf)
-	if !sample.isStored() && found == nil && !p.hasLostSpan(trigger.Time) {
-		sample.storedLatency = readTime - trigger.Time
-		p.recentStored = append(p.recentStored[1:], sample.storedLatency)
+	polled.trigger, _ = p.findFirstTrigger(request, trace.Triggers)
+	polled.deferral = p.findDeferral(request, trace)
+	found := p.compareSpans(request, trace.Protobuf)
+	if found == nil && !polled.isStored() {
+		p.recordStoredVisits(polled, read)
 	}
-	if trace.Status != client.StatusCollecting {
-		sample.finishedLatency = readTime - trigger.Time
-		p.recentFinished = append(p.recentFinished[1:], sample.finishedLatency)
-		p.recordLatencies(sample)
-		p.checkFirstRead(&sample.request, trace, trigger, found)
+	if trace.Status != client.StatusCollecting && !polled.isFinished() {
+		polled.finishedLatency = read.end - polled.trigger.Time
+		p.recentFinished = append(p.recentFinished[1:], polled.finishedLatency)
+		p.checkFirstRead(request, trace, polled.trigger, found)
 	}
+	// The spans of a paused service or a slow host can follow the status, in a later revision.
+	polled.hasFinalRead = polled.isFinished() && (found != nil || polled.isStored() || polled.hasLostSpan(read.end))
 }

@@ -27,6 +27,8 @@ const (
 	violationWronglyConfirmed    = "wrongly_confirmed"
 	violationLostAfterAcceptance = "lost_after_acceptance"
 	violationInvalidStatus       = "invalid_status"
+	violationUndetectedGap       = "undetected_gap"
+	violationEarlyAnswer         = "not_stored_at_answer"
 	// violationLostInLaterFault is a loss after acceptance whose host failed later, too late to be exempt.
 	violationLostInLaterFault = violationLostAfterAcceptance + "_in_later_fault"
 )

@@ -32,6 +32,9 @@ type outcome struct {
 	request                   *workload.Request
 	triggerTime, pinLatency   time.Duration
 	isUnaffected, isUnrelated bool
+	deferral                  deferral
+	// hasEarlierSpans says that the trace holds every span that was written up to the trigger.
+	hasEarlierSpans bool
 }
 
 // hasPinLatency reports whether the percentiles of pin latency cover the request.
@@ -59,8 +62,16 @@ func (w *worker) checkBatch(ctx context.Context, reader TraceReader, batch []wor
 func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, readErr error) {
 	trigger, isAccepted := w.findFirstTrigger(request, nil)
 	o := &outcome{Counts: report.Counts{Offered: 1}, request: request, triggerTime: trigger.Time, pinLatency: report.InfiniteLatency}
-	if o.isUnaffected, o.isUnrelated = w.faults.classifyRequest(request); isAccepted {
+	o.isUnaffected, o.isUnrelated = w.faults.classifyRequest(request)
+	if isAccepted {
 		o.Accepted = 1
+	}
+	if w.answers.GetAnswer(ledger.NewKey(request.Index, 0)) == ledger.AcceptedUnstored {
+		o.Unstored = 1
+	}
+	o.deferral = w.findDeferral(request, trace)
+	if o.deferral.isDeferred {
+		o.Deferred = 1
 	}
 	found := w.verifyTrace(o, trace)
 	if found != nil && readErr != nil {
@@ -87,7 +98,9 @@ func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, re
 		w.recordMissingReasons(o, trace.Missing)
 	}
 	if o.Complete+o.Incomplete > 0 {
-		if w.recordSlowFinish(o, trace); trace.Broadcast {
+		w.recordSlowFinish(o, trace)
+		w.classifyGap(o, trace)
+		if trace.Broadcast {
 			o.Broadcast = 1
 		}
 	}
@@ -100,8 +113,19 @@ func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, re
 	w.recordOutcome(o)
 }
 
-// verifyTrace applies the violation row of the outcome table in scenarios/FORMAT.md, and sets o.Whole and
-// o.ExcusedVisits. trace is nil if it was not found.
+// classifyGap sets o.NoGap and o.Counted for a finished trace with no violation.
+func (w *worker) classifyGap(o *outcome, trace *client.Trace) {
+	if o.Whole > 0 && trace.Gap == client.GapNone {
+		o.NoGap = 1
+	}
+	o.Counted = o.Complete
+	if o.NoGap > 0 && w.faults.deadHostPeriods.overlapsInterval(o.request.Start, w.clock.ConvertTimestamp(trace.FinishedAt)) {
+		o.Counted = 1
+	}
+}
+
+// verifyTrace applies the violation row of the outcome table in scenarios/FORMAT.md, and sets the fields of o
+// that depend on the stored spans. trace is nil if it was not found.
 func (w *worker) verifyTrace(o *outcome, trace *client.Trace) *violation {
 	if trace == nil {
 		if o.Accepted > 0 {
@@ -114,6 +138,10 @@ func (w *worker) verifyTrace(o *outcome, trace *client.Trace) *violation {
 	}
 	if !w.hasLostSpan(w.endTime) {
 		o.Whole = 1
+	}
+	o.hasEarlierSpans = !w.hasLostSpan(o.triggerTime)
+	if w.failedBeforeDelivery(o.request, trace, o.deferral, w.faults) {
+		o.isUnaffected, o.isUnrelated = false, false
 	}
 	switch {
 	case !w.isFinished(trace) && o.Accepted == 0:
@@ -132,8 +160,11 @@ func (w *worker) verifyTrace(o *outcome, trace *client.Trace) *violation {
 		}
 		o.ExcusedVisits++
 	}
+	if found := w.verifyGap(o.request, trace); found != nil {
+		return found
+	}
 	if o.Whole == 0 {
-		if found := w.findLossAfterAcceptance(o.request, trace); found != nil {
+		if found := w.findLossAfterAcceptance(o, trace); found != nil {
 			return found
 		}
 	}
@@ -142,10 +173,10 @@ func (w *worker) verifyTrace(o *outcome, trace *client.Trace) *violation {
 
 func (w *worker) recordSlowFinish(o *outcome, trace *client.Trace) {
 	if !slices.ContainsFunc(trace.Triggers, func(trigger client.Trigger) bool {
-		return w.clock.ConvertTimestamp(trace.FirstFinishedAt)-w.clock.ConvertTimestamp(trigger.AcceptedAt) <= maxFinishTime
+		return w.getFirstFinishTime(trace)-o.deferral.getCollectionStart(w.clock.ConvertTimestamp(trigger.AcceptedAt)) <= maxFinishTime
 	}) {
 		o.addFinding(w.outcomes.SlowFinishes, trace.Status, func() string {
-			return fmt.Sprintf("finished at %.1f s", w.clock.ConvertTimestamp(trace.FirstFinishedAt).Seconds())
+			return fmt.Sprintf("finished at %.1f s", w.getFirstFinishTime(trace).Seconds())
 		})
 	}
 }
@@ -178,13 +209,16 @@ func (w *worker) recordOutcome(o *outcome) {
 	record(&trigger.Counts, &trigger.PinLatency)
 	if o.isUnaffected {
 		trigger.Unaffected.Merge(&o.Counts)
+		trigger.AddUnaffectedRequest(o.triggerTime, o.Complete > 0)
 	}
+	w.recordStorage(&trigger.Storage, o)
 	if o.isUnrelated {
 		trigger.Unrelated.Merge(&o.Counts)
 	}
 	shard := &w.outcomes.Shards[o.request.TraceID.Shard(len(w.outcomes.Shards))]
 	record(&shard.Counts, &shard.PinLatency)
-	if key := ledger.NewKey(o.request.Index, 0); o.isUnaffected && w.answers.GetAnswer(key) == ledger.Accepted {
+	if key := ledger.NewKey(o.request.Index, 0); o.isUnaffected && w.answers.GetAnswer(key).IsAccepted() {
+		trigger.AcceptanceLatency.AddSample(w.answers.GetDelay(key))
 		shard.AcceptanceLatency.AddSample(w.answers.GetDelay(key))
 	}
 	triggerS := o.triggerTime.Seconds()
@@ -195,5 +229,14 @@ func (w *worker) recordOutcome(o *outcome) {
 		if window := &w.outcomes.Windows[index]; triggerS >= window.StartS && triggerS < window.EndS {
 			record(&window.Counts, &window.PinLatency)
 		}
+	}
+}
+
+func (w *worker) recordStorage(storage *report.Storage, o *outcome) {
+	if o.Accepted > 0 && o.hasEarlierSpans {
+		storage.AddTrace(w.peak, o.deferral.getCollectionStart(o.triggerTime))
+	}
+	if o.deferral.isDeferred {
+		storage.AddGrant(w.peak, o.triggerTime, o.deferral.grantTime, o.isUnaffected)
 	}
 }

@@ -16,12 +16,13 @@ import (
 )
 
 type goodputCommand struct {
-	options          runner.Options
-	search           goodput.Search
-	phaseIndex       int
-	minCompleteRatio float64
-	reportDirectory  string
-	best             report.Goodput
+	options           runner.Options
+	search            goodput.Search
+	phaseIndex        int
+	minCompleteRatio  float64
+	requiresSustained bool
+	reportDirectory   string
+	best              report.Goodput
 }
 
 func newGoodputCommand() *cobra.Command {
@@ -35,6 +36,7 @@ func newGoodputCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&g.phaseIndex, "phase", 0, "`index` of the phase whose rate_per_s varies (default: the one with the highest rate)")
 	flags.Float64Var(&g.minCompleteRatio, "min-complete-ratio", 0.999, "complete `ratio` that each trigger name must reach")
+	flags.BoolVar(&g.requiresSustained, "sustained", false, "also require that 99% of the traces of each trigger name are stored within 2 s")
 	flags.Float64Var(&g.search.Precision, "precision", 0.05, "stop when the passing and failing rates differ by this `share`")
 	flags.IntVar(&g.search.MaxRuns, "max-runs", 10, "stop after this `count` of runs")
 	flags.StringVar(&g.reportDirectory, "report-dir", "goodput-reports", "`directory` for the report of each run")
@@ -58,8 +60,8 @@ func (g *goodputCommand) runSearch(command *cobra.Command, arguments []string) e
 	if bounds.LowestFailing > 0 {
 		upperBound = fmt.Sprintf("%.0f failed", bounds.LowestFailing)
 	}
-	fmt.Fprintf(command.OutOrStdout(), "highest passing triggers.%d.rate_per_s: %.0f (%s)\ngoodput: %.0f traces/s, %.0f host pins/s, %.1f MB/s\n",
-		g.phaseIndex, bounds.HighestPassing, upperBound, g.best.TracesPerS, g.best.HostPinsPerS, g.best.MegabytesPerS)
+	fmt.Fprintf(command.OutOrStdout(), "highest passing triggers.%d.rate_per_s: %.0f (%s)\ngoodput: %.0f traces/s, %.0f host pins/s, %.1f MB/s, %s\n",
+		g.phaseIndex, bounds.HighestPassing, upperBound, g.best.TracesPerS, g.best.HostPinsPerS, g.best.MegabytesPerS, g.best.Verdict)
 	return nil
 }
 
@@ -98,7 +100,7 @@ func (g *goodputCommand) tryRate(command *cobra.Command, rate float64) (bool, er
 	if built.ViolationCount > 0 {
 		return false, fmt.Errorf("rate %v: %w", rate, built.CheckPassed())
 	}
-	if reason := goodput.CheckReport(built, g.minCompleteRatio); reason != nil {
+	if reason := goodput.CheckReport(built, g.minCompleteRatio, g.requiresSustained); reason != nil {
 		fmt.Fprintf(command.OutOrStdout(), "rate %v failed: %v\n\n", rate, reason)
 		return false, nil
 	}

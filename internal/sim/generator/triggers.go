@@ -64,7 +64,7 @@ func (o *observer) RecordAnswer(key ledger.Key, answer ledger.Answer, firstTime 
 	if o.options.OnAnswer != nil {
 		o.options.OnAnswer(key, answer, delay)
 	}
-	if answer == ledger.Accepted {
+	if answer.IsAccepted() {
 		o.acceptedCount.Add(1)
 	} else {
 		o.refusedCount.Add(1)

@@ -50,14 +50,19 @@ func (search Search) FindBounds(tryRate func(rate float64) (passed bool, err err
 	return bounds, nil
 }
 
-// CheckReport returns an error unless the run passed and each trigger name reached minCompleteRatio.
-func CheckReport(built *report.Report, minCompleteRatio float64) error {
+// CheckReport returns an error unless the run passed and each trigger name reached minCompleteRatio. While a host is
+// dead, a whole trace with no gap counts as complete.
+func CheckReport(built *report.Report, minCompleteRatio float64, requiresSustained bool) error {
 	if err := built.CheckPassed(); err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(built.Triggers)) {
-		if trigger := built.Triggers[name]; trigger.GetCompleteRatio() < minCompleteRatio {
-			return fmt.Errorf("the complete ratio of %q is %.5f, expected at least %v", name, trigger.GetCompleteRatio(), minCompleteRatio)
+		trigger := built.Triggers[name]
+		if ratio := trigger.GetCountedRatio(); ratio < minCompleteRatio {
+			return fmt.Errorf("the complete ratio of %q is %.5f, expected at least %v", name, ratio, minCompleteRatio)
+		}
+		if requiresSustained && trigger.Verdict != report.VerdictSustained {
+			return fmt.Errorf("the rate of %q is %s, expected %s", name, trigger.Verdict, report.VerdictSustained)
 		}
 	}
 	return nil

@@ -18,10 +18,13 @@ func TestFindBoundsBracketsTheCapacity(t *testing.T) {
 
 func TestCheckReportAppliesTheRatioToEachTriggerName(t *testing.T) {
 	built := &report.Report{Valid: true, Triggers: map[string]report.TriggerReport{
-		"storm": {Counts: report.Counts{Offered: 1e6, Complete: 1e6}},
-		"rare":  {Counts: report.Counts{Offered: 100, Complete: 99}},
+		"storm": {Counts: report.Counts{Offered: 1e6, Counted: 1e6}, Verdict: report.VerdictAbsorbed},
+		"rare":  {Counts: report.Counts{Offered: 100, Counted: 99}, Verdict: report.VerdictSustained},
 	}}
-	if CheckReport(built, 0.999) == nil || CheckReport(built, 0.99) != nil {
+	if CheckReport(built, 0.999, false) == nil || CheckReport(built, 0.99, false) != nil {
 		t.Error("expected the run to fail a ratio of 0.999 and to pass 0.99")
+	}
+	if CheckReport(built, 0.99, true) == nil {
+		t.Error("expected an absorbed rate to fail where a sustained one is required")
 	}
 }

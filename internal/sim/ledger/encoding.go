@@ -12,13 +12,13 @@ import (
 )
 
 // Encode returns the recorded answers for MergeEncoded on another machine of the run: a zstd frame with, in key order,
-// the difference from the preceding key as a uvarint and the entry as a byte.
+// the difference from the preceding key and the entry as uvarints.
 func (l *Ledger) Encode() []byte {
 	var entries []byte
 	var previous Key
 	appendEntry := func(key Key, value entry) {
 		if value != 0 {
-			entries, previous = append(binary.AppendUvarint(entries, uint64(key-previous)), byte(value)), key
+			entries, previous = binary.AppendUvarint(binary.AppendUvarint(entries, uint64(key-previous)), uint64(value)), key
 		}
 	}
 	for key := range Key(l.requestCount) {
@@ -41,10 +41,10 @@ func (l *Ledger) MergeEncoded(encoded []byte) error {
 	reader := codec.NewReader(entries)
 	for key := Key(0); reader.HasMore(); {
 		key += Key(reader.ReadUvarint())
-		value := entry(reader.ReadUint8())
-		if answer := value.getAnswer(); key.getRequestIndex() >= l.requestCount || answer > Unavailable {
-			return fmt.Errorf("request index %d has answer %d, expected an index below %d and an answer of at most %d",
-				key.getRequestIndex(), answer, l.requestCount, Unavailable)
+		value := entry(reader.ReadUvarint())
+		isValid := value.getAnswer() <= AcceptedUnstored && int(value>>answerBits) < len(delayBounds)
+		if key.getRequestIndex() >= l.requestCount || !isValid {
+			return fmt.Errorf("request index %d has entry %#x, expected an index below %d and a valid entry", key.getRequestIndex(), value, l.requestCount)
 		}
 		l.setEntry(key, value)
 	}

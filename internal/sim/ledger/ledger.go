@@ -1,4 +1,4 @@
-// Package ledger records the answer to each trigger of a run and its delay, in one byte per request.
+// Package ledger records the answer to each trigger of a run and its delay, in two bytes per request.
 package ledger
 
 import (
@@ -15,28 +15,32 @@ type Answer uint8
 // Unanswered also covers a trigger that was never submitted, or whose machine's ledger has not been merged.
 const (
 	Unanswered Answer = iota
-	Accepted
+	Accepted          // With stored: true.
 	Overloaded
 	StorageFull
 	Unavailable
+	AcceptedUnstored
 )
 
 // String returns the name that the report uses.
 func (answer Answer) String() string {
-	return [...]string{"unanswered", "accepted", "overloaded", "storage_full", "unavailable"}[answer]
+	return [...]string{"unanswered", "accepted", "overloaded", "storage_full", "unavailable", "accepted_unstored"}[answer]
 }
 
+// IsAccepted reports whether the trigger is durable, whether or not the spans are.
+func (answer Answer) IsAccepted() bool { return answer == Accepted || answer == AcceptedUnstored }
+
 // entry has an Answer in its low answerBits, and above them the index in delayBounds of its delay.
-type entry uint8
+type entry uint16
 
 const answerBits = 3
 
 func (e entry) getAnswer() Answer { return Answer(e % (1 << answerBits)) }
 
-// delayBounds rises from 32 ms to 33 s in steps of 26%. The last bound exceeds the length of any run.
-var delayBounds = func() (bounds [1 << (8 - answerBits)]time.Duration) {
+// delayBounds rises from 0.25 ms to 5 minutes in steps of 2.2%. The last bound exceeds the length of any run.
+var delayBounds = func() (bounds [650]time.Duration) {
 	for index := range bounds {
-		bounds[index] = time.Duration(32*math.Exp2(float64(index)/3)) * time.Millisecond
+		bounds[index] = time.Duration(float64(time.Millisecond/4) * math.Exp2(float64(index)/32))
 	}
 	bounds[len(bounds)-1] = math.MaxInt64 / 2
 	return bounds
@@ -59,14 +63,14 @@ func (key Key) getRequestIndex() int { return int(key % (1 << requestIndexBits))
 // Ledger is safe for concurrent use.
 type Ledger struct {
 	requestCount int
-	firstSources []atomic.Uint32 // Four entries in each.
+	firstSources []atomic.Uint32 // Two entries in each.
 	mutex        sync.RWMutex
 	otherSources map[Key]entry
 }
 
 // New returns a ledger for the request indexes below requestCount.
 func New(requestCount int) *Ledger {
-	return &Ledger{requestCount: requestCount, firstSources: make([]atomic.Uint32, requestCount/4+1), otherSources: map[Key]entry{}}
+	return &Ledger{requestCount: requestCount, firstSources: make([]atomic.Uint32, requestCount/2+1), otherSources: map[Key]entry{}}
 }
 
 // RecordAnswer must be called at most once for each key. delay starts at the scheduled time of the trigger.
@@ -77,7 +81,7 @@ func (l *Ledger) RecordAnswer(key Key, answer Answer, delay time.Duration) {
 
 func (l *Ledger) setEntry(key Key, value entry) {
 	if key.isFirstSource() {
-		l.firstSources[key/4].Or(uint32(value) << (key % 4 * 8))
+		l.firstSources[key/2].Or(uint32(value) << (key % 2 * 16))
 		return
 	}
 	l.mutex.Lock()
@@ -93,7 +97,7 @@ func (l *Ledger) GetDelay(key Key) time.Duration { return delayBounds[l.getEntry
 
 func (l *Ledger) getEntry(key Key) entry {
 	if key.isFirstSource() {
-		return entry(l.firstSources[key/4].Load() >> (key % 4 * 8))
+		return entry(l.firstSources[key/2].Load() >> (key % 2 * 16))
 	}
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()

@@ -8,7 +8,7 @@ import (
 )
 
 func TestMergeEncodedAddsTheAnswersOfAnotherLedger(t *testing.T) {
-	expected := map[Key]Answer{NewKey(0, 0): Accepted, NewKey(999, 0): Unavailable, NewKey(5, 2): StorageFull, NewKey(7, 1): Accepted}
+	expected := map[Key]Answer{NewKey(0, 0): Accepted, NewKey(999, 0): Unavailable, NewKey(5, 2): StorageFull, NewKey(7, 1): AcceptedUnstored}
 	remote, local := New(1000), New(1000)
 	for key, answer := range expected {
 		remote.RecordAnswer(key, answer, time.Second)
@@ -22,7 +22,7 @@ func TestMergeEncodedAddsTheAnswersOfAnotherLedger(t *testing.T) {
 	for key, answer := range expected {
 		require.Equal(t, answer, local.GetAnswer(key), "key %x", key)
 	}
-	require.Equal(t, 1024*time.Millisecond, local.GetDelay(NewKey(7, 1)))
+	require.InDelta(t, 1011*time.Millisecond, local.GetDelay(NewKey(7, 1)), float64(11*time.Millisecond))
 	require.ErrorContains(t, New(999).MergeEncoded(remote.Encode()), "request index 999")
 	require.ErrorContains(t, local.MergeEncoded(remote.Encode()[1:]), "decompress")
 }

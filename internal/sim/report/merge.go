@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	resultVersion  = 2
+	resultVersion  = 3
 	maxResultBytes = 256 << 20
 )
 
@@ -133,10 +133,14 @@ func decodeResult(compressed io.Reader) (*Result, error) {
 	}
 	expected := NewOutcomes(&result.Run.Scenario, result.Run.ExternalFaults, len(result.Leaders))
 	if len(actual.Windows) != len(expected.Windows) || len(actual.Shards) != len(expected.Shards) ||
-		!maps.EqualFunc(expected.Triggers, actual.Triggers, func(_, trigger *TriggerOutcomes) bool { return trigger != nil }) {
+		!maps.EqualFunc(expected.Triggers, actual.Triggers, hasEqualSeconds) {
 		return nil, errors.New("the outcomes do not match the scenario")
 	}
 	expected.Merge(actual)
 	result.Outcomes = expected
 	return &result, nil
+}
+
+func hasEqualSeconds(expected, actual *TriggerOutcomes) bool {
+	return actual != nil && len(actual.UnaffectedSeconds) == len(expected.UnaffectedSeconds)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 )
@@ -21,7 +22,14 @@ type Counts struct {
 	Violations int64 `json:"violations"`
 	Broadcast  int64 `json:"broadcast"`
 	// Whole counts the traces that hold every span, whatever their status.
-	Whole         int64 `json:"whole"`
+	Whole int64 `json:"whole"`
+	// NoGap counts the whole traces whose gap is none.
+	NoGap int64 `json:"no_gap"`
+	// Counted counts what storm goodput does: complete traces, and while a host is dead also those of NoGap.
+	Counted  int64 `json:"counted"`
+	Deferred int64 `json:"deferred"`
+	// Unstored counts the requests whose first source had the answer stored: false.
+	Unstored      int64 `json:"answered_unstored"`
 	ExcusedVisits int64 `json:"excused_visits"`
 	// HostPins and SpanBytes are sums over the complete requests. SpanBytes counts as the scenario format does.
 	HostPins  int64 `json:"host_pins"`
@@ -38,27 +46,50 @@ func (c *Counts) Merge(other *Counts) {
 	c.Violations += other.Violations
 	c.Broadcast += other.Broadcast
 	c.Whole += other.Whole
+	c.NoGap += other.NoGap
+	c.Counted += other.Counted
+	c.Deferred += other.Deferred
+	c.Unstored += other.Unstored
 	c.ExcusedVisits += other.ExcusedVisits
 	c.HostPins += other.HostPins
 	c.SpanBytes += other.SpanBytes
 }
 
-// GetCompleteRatio returns complete over offered requests, or 1 if none was offered.
-func (c *Counts) GetCompleteRatio() float64 {
+// GetCountedRatio returns counted over offered requests, or 1 if none was offered.
+func (c *Counts) GetCountedRatio() float64 {
 	if c.Offered == 0 {
 		return 1
 	}
-	return float64(c.Complete) / float64(c.Offered)
+	return float64(c.Counted) / float64(c.Offered)
 }
 
 // TriggerOutcomes accumulates the requests of one trigger name.
 type TriggerOutcomes struct {
 	Counts
-	Unaffected      Counts    `json:"unaffected"`
-	Unrelated       Counts    `json:"unrelated"`
-	StoredLatency   Histogram `json:"stored_latency"`
-	PinLatency      Histogram `json:"pin_latency"`
-	ReadableLatency Histogram `json:"readable_latency"`
+	Unaffected        Counts    `json:"unaffected"`
+	Unrelated         Counts    `json:"unrelated"`
+	StoredLatency     Histogram `json:"stored_latency"`
+	PinLatency        Histogram `json:"pin_latency"`
+	ReadableLatency   Histogram `json:"readable_latency"`
+	AcceptanceLatency Histogram `json:"acceptance_latency"`
+	Storage           Storage   `json:"storage"`
+	// UnaffectedSeconds has one element for each second from time 0 to the end of the drain.
+	UnaffectedSeconds []SecondCounts `json:"unaffected_seconds"`
+}
+
+// SecondCounts counts the requests whose first trigger is scheduled in one second.
+type SecondCounts struct {
+	Offered  int64 `json:"offered"`
+	Complete int64 `json:"complete"`
+}
+
+// AddUnaffectedRequest counts a request in UnaffectedSeconds.
+func (t *TriggerOutcomes) AddUnaffectedRequest(triggerTime time.Duration, isComplete bool) {
+	second := &t.UnaffectedSeconds[min(int(triggerTime/time.Second), len(t.UnaffectedSeconds)-1)]
+	second.Offered++
+	if isComplete {
+		second.Complete++
+	}
 }
 
 // Interval is the scenario time from StartS up to EndS.
@@ -92,7 +123,7 @@ func NewOutcomes(s *scenario.Scenario, externalFaults []Fault, shardCount int) *
 		Triggers: map[string]*TriggerOutcomes{}, Reasons: newReasons(), Shards: make([]ShardOutcomes, shardCount), HostLags: newHostLags(s.Fleet.Hosts),
 	}
 	for _, name := range s.GetTriggerNames() {
-		outcomes.Triggers[name] = &TriggerOutcomes{}
+		outcomes.Triggers[name] = &TriggerOutcomes{UnaffectedSeconds: make([]SecondCounts, countSeconds(s))}
 	}
 	for _, window := range listWindows(s, externalFaults) {
 		outcomes.Windows = append(outcomes.Windows, PeriodOutcomes{Interval: window})
@@ -140,7 +171,7 @@ func FindPeak(s *scenario.Scenario) Interval {
 		var rate float64
 		for _, phase := range s.Triggers {
 			if middle := (interval.StartS + interval.EndS) / 2; middle > phase.StartS && middle < phase.EndS {
-				rate += phase.RatePerS * min(1, (middle-phase.StartS)/phase.RampS)
+				rate += phase.GetTriggerRate() * min(1, (middle-phase.StartS)/phase.RampS)
 			}
 		}
 		if rate > peakRate {
@@ -160,6 +191,12 @@ func (o *Outcomes) Merge(other *Outcomes) {
 		trigger.StoredLatency.Merge(&added.StoredLatency)
 		trigger.PinLatency.Merge(&added.PinLatency)
 		trigger.ReadableLatency.Merge(&added.ReadableLatency)
+		trigger.AcceptanceLatency.Merge(&added.AcceptanceLatency)
+		trigger.Storage.merge(&added.Storage)
+		for second, counts := range added.UnaffectedSeconds {
+			trigger.UnaffectedSeconds[second].Offered += counts.Offered
+			trigger.UnaffectedSeconds[second].Complete += counts.Complete
+		}
 	}
 	mergePeriods(o.Windows, other.Windows)
 	mergePeriods(o.Seconds, other.Seconds)

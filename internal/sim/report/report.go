@@ -39,8 +39,14 @@ type Report struct {
 // Goodput holds the rates in the interval of FindPeak.
 type Goodput struct {
 	Interval
-	OfferedPerS   float64 `json:"offered_per_s"`
-	TracesPerS    float64 `json:"traces_per_s"`
+	OfferedPerS float64 `json:"offered_per_s"`
+	TracesPerS  float64 `json:"traces_per_s"`
+	// StoredPerS counts the traces that were stored during the peak, whenever they were triggered.
+	StoredPerS float64 `json:"stored_per_s"`
+	// TimeToDrainS runs from the end of the peak until the earlier traces were stored. It is nil if one was never granted.
+	TimeToDrainS *float64 `json:"time_to_drain_s"`
+	// Verdict is the worst of the trigger names.
+	Verdict       Verdict `json:"verdict"`
 	HostPinsPerS  float64 `json:"host_pins_per_s"`
 	MegabytesPerS float64 `json:"megabytes_per_s"`
 	// CoordinatorMicrosPerTrace is the coordinators' CPU time per complete trace, or 0 with none.
@@ -51,11 +57,15 @@ type Goodput struct {
 // TriggerReport describes the requests of one trigger name.
 type TriggerReport struct {
 	Counts
-	Unaffected        Counts      `json:"unaffected"`
-	Unrelated         Counts      `json:"unrelated"`
-	StoredLatencyMS   Percentiles `json:"stored_latency_ms"`
-	PinLatencyMS      Percentiles `json:"pin_latency_ms"`
-	ReadableLatencyMS Percentiles `json:"readable_latency_ms"`
+	Unaffected          Counts         `json:"unaffected"`
+	Unrelated           Counts         `json:"unrelated"`
+	StoredLatencyMS     Percentiles    `json:"stored_latency_ms"`
+	PinLatencyMS        Percentiles    `json:"pin_latency_ms"`
+	ReadableLatencyMS   Percentiles    `json:"readable_latency_ms"`
+	AcceptanceLatencyMS Percentiles    `json:"acceptance_latency_ms"`
+	StoredPerS          float64        `json:"stored_per_s"`
+	Verdict             Verdict        `json:"verdict"`
+	UnaffectedSeconds   []SecondCounts `json:"unaffected_seconds"`
 }
 
 // PeriodReport describes the requests whose first trigger is scheduled in an interval.
@@ -83,21 +93,28 @@ func (r *Result) BuildReport() *Report {
 		report.ViolationCount += finding.Count
 	}
 	var total Counts
+	var storage Storage
+	peak, verdict := FindPeak(s), VerdictSustained
 	for name, trigger := range outcomes.Triggers {
 		total.Merge(&trigger.Counts)
 		report.Triggers[name] = TriggerReport{
 			Counts: trigger.Counts, Unaffected: trigger.Unaffected, Unrelated: trigger.Unrelated, PinLatencyMS: trigger.PinLatency.GetPercentiles(),
 			StoredLatencyMS: trigger.StoredLatency.GetPercentiles(), ReadableLatencyMS: trigger.ReadableLatency.GetPercentiles(),
+			AcceptanceLatencyMS: trigger.AcceptanceLatency.GetPercentiles(), StoredPerS: trigger.Storage.getStoredRate(peak), Verdict: trigger.getVerdict(),
+			UnaffectedSeconds: trigger.UnaffectedSeconds,
+		}
+		storage.merge(&trigger.Storage)
+		if own := report.Triggers[name].Verdict; verdictRanks[own] > verdictRanks[verdict] {
+			verdict = own
 		}
 	}
 	report.BroadcastShare = float64(total.Broadcast) / float64(max(1, total.Complete+total.Incomplete))
-	peak := FindPeak(s)
 	for _, window := range report.Windows {
 		if lengthS := peak.EndS - peak.StartS; window.Interval == peak {
 			report.Goodput = Goodput{
 				Interval: peak, OfferedPerS: float64(window.Offered) / lengthS, TracesPerS: float64(window.Complete) / lengthS,
 				HostPinsPerS: float64(window.HostPins) / lengthS, MegabytesPerS: float64(window.SpanBytes) / 1e6 / lengthS,
-				PinLatencyMS: window.PinLatencyMS,
+				PinLatencyMS: window.PinLatencyMS, StoredPerS: storage.getStoredRate(peak), TimeToDrainS: storage.getTimeToDrain(peak), Verdict: verdict,
 			}
 			if window.Complete > 0 {
 				report.Goodput.CoordinatorMicrosPerTrace = 1e6 * r.Resources.PeakCores.Coordinators / report.Goodput.TracesPerS

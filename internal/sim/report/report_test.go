@@ -114,8 +114,8 @@ func TestPercentileIsInfiniteOnlyPastItsRank(t *testing.T) {
 }
 
 func FuzzDecodeResult(f *testing.F) {
-	f.Add([]byte(`{"version": 2, "run": {"scenario": {"DurationS": 1}}, "outcomes": {"windows": [{}], "seconds": [{"pin_latency": {"sketch": "BAI="}}]}}`))
-	f.Add([]byte(`{"version": 2, "run": {"scenario": {"DurationS": 1e15}}, "outcomes": {}}`))
+	f.Add([]byte(`{"version": 3, "run": {"scenario": {"DurationS": 1}}, "outcomes": {"windows": [{}], "seconds": [{"pin_latency": {"sketch": "BAI="}}]}}`))
+	f.Add([]byte(`{"version": 3, "run": {"scenario": {"DurationS": 1e15}}, "outcomes": {}}`))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		var compressed bytes.Buffer
 		compressor, _ := gzip.NewWriterLevel(&compressed, gzip.NoCompression)

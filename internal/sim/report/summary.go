@@ -18,6 +18,8 @@ func (r *Report) PrintSummary(output io.Writer) {
 		printFindings(output, field.label, *field.findings)
 	}
 	r.printTable(output)
+	r.printLatencies(output)
+	r.printCompleteness(output)
 	r.printLags(output)
 	fmt.Fprintf(output, "CPU s (cores at peak): agents %.1f (%.2f), coordinators %.1f (%.2f), generator %.1f (%.2f)\n",
 		r.CPUSeconds.Agents, r.PeakCores.Agents, r.CPUSeconds.Coordinators, r.PeakCores.Coordinators, r.CPUSeconds.Generator, r.PeakCores.Generator)
@@ -31,6 +33,7 @@ func (r *Report) PrintSummary(output io.Writer) {
 	}
 	fmt.Fprintf(output, "goodput from %g s to %g s: %.0f traces/s of %.0f offered, %.0f host pins/s, %.1f MB/s, %.0f µs of coordinator CPU per trace\n",
 		r.Goodput.StartS, r.Goodput.EndS, r.Goodput.TracesPerS, r.Goodput.OfferedPerS, r.Goodput.HostPinsPerS, r.Goodput.MegabytesPerS, r.Goodput.CoordinatorMicrosPerTrace)
+	fmt.Fprintf(output, "stored during the peak: %.0f traces/s; time to drain: %s s; the rate is %s\n", r.Goodput.StoredPerS, formatLatency(r.Goodput.TimeToDrainS), r.Goodput.Verdict)
 	if r.Soak != nil {
 		r.Soak.PrintTrends(output)
 	}
@@ -42,30 +45,63 @@ func (r *Report) printKeyFigures(output io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(r.Triggers)) {
 		fmt.Fprintf(output, " %q %s", name, formatShare(r.Triggers[name].Complete, r.Triggers[name].Offered))
 	}
-	fmt.Fprintf(output, "; peak: %.0f traces/s, pin p99 %s ms, %.0f µs/trace; cores: agents %.2f, coordinators %.2f, generator %.2f; coordinator RSS %d MB\n",
-		r.Goodput.TracesPerS, formatLatency(r.Goodput.PinLatencyMS.P99), r.Goodput.CoordinatorMicrosPerTrace,
+	fmt.Fprintf(output, "; peak: %.0f traces/s, %.0f stored/s, %s, pin p99 %s ms, %.0f µs/trace; cores: agents %.2f, coordinators %.2f, generator %.2f; coordinator RSS %d MB\n",
+		r.Goodput.TracesPerS, r.Goodput.StoredPerS, r.Goodput.Verdict, formatLatency(r.Goodput.PinLatencyMS.P99), r.Goodput.CoordinatorMicrosPerTrace,
 		r.PeakCores.Agents, r.PeakCores.Coordinators, r.PeakCores.Generator, r.CoordinatorPeakRSSBytes/1e6)
 }
 
 func (r *Report) printTable(output io.Writer) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\toffered\trefused\tincomplete\tcomplete\twhole\tpin p50/p99 ms\treadable p50/p99 ms")
-	printRow := func(label string, counts Counts, pinLatency, readableLatency string) {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", label, counts.Offered, counts.Refused, counts.Incomplete,
-			formatShare(counts.Complete, counts.Offered), formatShare(counts.Whole, counts.Offered), pinLatency, readableLatency)
+	fmt.Fprintln(table, "\toffered\trefused\tdeferred\tincomplete\tcomplete\twhole\twhole, no gap\tpin p50/p99 ms")
+	printRow := func(label string, counts Counts, pinLatency string) {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", label, counts.Offered, counts.Refused, counts.Deferred, counts.Incomplete,
+			formatShare(counts.Complete, counts.Offered), formatShare(counts.Whole, counts.Offered), formatShare(counts.NoGap, counts.Offered), pinLatency)
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Triggers)) {
 		trigger := r.Triggers[name]
-		printRow(fmt.Sprintf("%q", name), trigger.Counts, formatPercentiles(trigger.PinLatencyMS), formatPercentiles(trigger.ReadableLatencyMS))
+		printRow(fmt.Sprintf("%q", name), trigger.Counts, formatPercentiles(trigger.PinLatencyMS))
 		if trigger.Unaffected.Offered < trigger.Offered {
-			printRow("  unaffected", trigger.Unaffected, "", "")
-			printRow("  unrelated", trigger.Unrelated, "", "")
+			printRow("  unaffected", trigger.Unaffected, "")
+			printRow("  unrelated", trigger.Unrelated, "")
 		}
 	}
 	for _, window := range r.Windows {
-		printRow(fmt.Sprintf("%g-%g s", window.StartS, window.EndS), window.Counts, formatPercentiles(window.PinLatencyMS), "")
+		printRow(fmt.Sprintf("%g-%g s", window.StartS, window.EndS), window.Counts, formatPercentiles(window.PinLatencyMS))
 	}
 	table.Flush()
+}
+
+func (r *Report) printLatencies(output io.Writer) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "p50/p99 ms until\tpinned\tanswered\tstored\tfinished\tanswers unstored\tstored/s in the peak\trate")
+	for _, name := range slices.Sorted(maps.Keys(r.Triggers)) {
+		trigger := r.Triggers[name]
+		fmt.Fprintf(table, "%q\t%s\t%s\t%s\t%s\t%d\t%.0f\t%s\n", name, formatPercentiles(trigger.PinLatencyMS), formatPercentiles(trigger.AcceptanceLatencyMS),
+			formatPercentiles(trigger.StoredLatencyMS), formatPercentiles(trigger.ReadableLatencyMS), trigger.Unstored, trigger.StoredPerS, trigger.Verdict)
+	}
+	table.Flush()
+}
+
+// printCompleteness shows until when a trigger name stayed complete, if it has unaffected requests that are not.
+func (r *Report) printCompleteness(output io.Writer) {
+	const stepS, maxStepCount = 10, 12
+	for _, name := range slices.Sorted(maps.Keys(r.Triggers)) {
+		trigger := r.Triggers[name]
+		if trigger.Unaffected.Complete == trigger.Unaffected.Offered {
+			continue
+		}
+		fmt.Fprintf(output, "%q, unaffected, complete if triggered before", name)
+		var total SecondCounts
+		seconds := trigger.UnaffectedSeconds
+		for end := stepS; end <= min(len(seconds), stepS*maxStepCount) && total.Offered < trigger.Unaffected.Offered; end += stepS {
+			for _, second := range seconds[end-stepS : end] {
+				total.Offered += second.Offered
+				total.Complete += second.Complete
+			}
+			fmt.Fprintf(output, " %d s: %s;", end, formatShare(total.Complete, total.Offered))
+		}
+		fmt.Fprintln(output)
+	}
 }
 
 // formatShare rounds down, so that a share below 1 does not print as 100%.

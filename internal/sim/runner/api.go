@@ -162,7 +162,7 @@ func (reader *traceReader) GetTraces(ctx context.Context, ids []client.TraceID) 
 	}
 	for start := time.Now(); ; time.Sleep(readRetryInterval) {
 		err = reader.api.callAnyCoordinator(ctx, replicas, reader.attemptTimeout, func(ctx context.Context, node *client.Client) (err error) {
-			traces, err = node.GetTraces(ctx, ids)
+			traces, err = node.GetTracesWithoutPromotion(ctx, ids)
 			return err
 		})
 		if err != nil && time.Since(start) >= reader.retryTimeout {

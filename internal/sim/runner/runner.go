@@ -152,7 +152,11 @@ func (r *run) loadScenario() (err error) {
 // checkSeedIsUnused fails early if the coordinators hold an earlier run, whose spans would count as altered.
 func (r *run) checkSeedIsUnused(ctx context.Context) error {
 	for _, stream := range r.workload.GetPhaseStreams() {
-		id := stream.NewCursor().GetTraceID()
+		cursor := stream.NewCursor()
+		for cursor.IsValid() && !cursor.IsTriggered() {
+			cursor.Advance()
+		}
+		id := cursor.GetTraceID()
 		traces, err := (&traceReader{api: r.api, attemptTimeout: readTimeout, retryTimeout: readRetryTimeout}).GetTraces(ctx, []client.TraceID{id})
 		if err != nil {
 			return fmt.Errorf("read from the coordinators: %w", err)
@@ -285,7 +289,7 @@ func (r *run) checkAfterDrain(ctx context.Context, requestChecker *checker.Check
 	}
 	r.api.resetFailures()
 	defer r.progress.startUpdates(func() string {
-		return fmt.Sprintf("checked %d requests; the run has %d", requestChecker.GetCheckedCount(), r.workload.TriggeredCount)
+		return fmt.Sprintf("checked %d requests; the phases have %d", requestChecker.GetCheckedCount(), r.workload.TriggeredCount)
 	})()
 	r.classifyRequests(ctx, requestChecker, shared.Faults)
 	r.result.Resources.CheckS = time.Since(start).Seconds()

@@ -138,16 +138,17 @@ func (s *Scenario) readPhase(m *mapping) Phase {
 	m.requireFields("rate_per_s")
 	startS := m.readNumber("start_s", 0, 0, s.DurationS)
 	phase := Phase{
-		Name:         m.readName("name"),
-		ClassWeights: readChild(m, "classes", s.readClassWeights),
-		StartS:       startS,
-		EndS:         m.readNumber("end_s", s.DurationS, startS, s.DurationS),
-		RatePerS:     m.readNumber("rate_per_s", 0, 0, maxRate),
-		RampS:        m.readNumber("ramp_s", 0, 0, maxSeconds),
-		Source:       m.readChoice("source", SourceRoot, SourceLeaf, SourceAny),
-		SourceCount:  m.readDistribution("source_count", 1, maxCount),
-		DelayMS:      m.readDistribution("delay_ms", 0, maxMilliseconds),
-		HotShare:     m.readNumber("hot_share", 0, 0, 1),
+		Name:             m.readName("name"),
+		ClassWeights:     readChild(m, "classes", s.readClassWeights),
+		StartS:           startS,
+		EndS:             m.readNumber("end_s", s.DurationS, startS, s.DurationS),
+		RatePerS:         m.readNumber("rate_per_s", 0, 0, maxRate),
+		RampS:            m.readNumber("ramp_s", 0, 0, maxSeconds),
+		Source:           m.readChoice("source", SourceRoot, SourceLeaf, SourceAny),
+		SourceCount:      m.readDistribution("source_count", 1, maxCount),
+		DelayMS:          m.readDistribution("delay_ms", 0, maxMilliseconds),
+		HotShare:         m.readNumber("hot_share", 0, 0, 1),
+		UntriggeredShare: m.readNumber("untriggered_share", 0, 0, 1),
 	}
 	if !slices.ContainsFunc(phase.ClassWeights, func(weight float64) bool { return weight > 0 }) {
 		var names []string

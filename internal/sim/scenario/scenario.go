@@ -92,7 +92,12 @@ type Phase struct {
 	SourceCount  Distribution
 	DelayMS      Distribution
 	HotShare     float64
+	// UntriggeredShare is the share of the phase's requests that run and submit no trigger.
+	UntriggeredShare float64
 }
+
+// GetTriggerRate returns the triggered requests per second after the ramp.
+func (p *Phase) GetTriggerRate() float64 { return p.RatePerS * (1 - p.UntriggeredShare) }
 
 // DistributionKind selects the fields of a Distribution that are set.
 type DistributionKind uint8

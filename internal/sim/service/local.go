@@ -51,18 +51,20 @@ func (l *Local) WaitUntilConnected(ctx context.Context) error {
 
 // SubmitTriggers implements Process.
 func (l *Local) SubmitTriggers(triggers []Trigger, firstTime time.Duration) {
-	callback := func(_ sdk.TraceID, token uint64, err error) {
-		l.observer.RecordAnswer(ledger.Key(token), classifyAnswer(err), firstTime)
+	callback := func(_ sdk.TraceID, token uint64, result sdk.TriggerResult, err error) {
+		l.observer.RecordAnswer(ledger.Key(token), classifyAnswer(result, err), firstTime)
 	}
 	for _, trigger := range triggers {
-		l.provider.SubmitTrigger(trigger.TraceID, trigger.Name, uint64(trigger.Key), callback)
+		l.provider.SubmitTriggerWithResult(trigger.TraceID, trigger.Name, uint64(trigger.Key), callback)
 	}
 }
 
-func classifyAnswer(err error) ledger.Answer {
+func classifyAnswer(result sdk.TriggerResult, err error) ledger.Answer {
 	switch {
-	case err == nil:
+	case err == nil && result.Stored:
 		return ledger.Accepted
+	case err == nil:
+		return ledger.AcceptedUnstored
 	case errors.Is(err, sdk.ErrOverloaded):
 		return ledger.Overloaded
 	case errors.Is(err, sdk.ErrStorageFull):

@@ -85,6 +85,9 @@ func (b *Builder) finishRequest(arrival Arrival) *Request {
 		visit := &request.Visits[source.Visit]
 		source.Host, source.Time = int(visit.Host), visit.End+b.random.drawDuration(&phase.DelayMS)
 	}
+	if !arrival.IsTriggered() {
+		request.Sources = request.Sources[:0]
+	}
 	return request
 }
 

@@ -112,6 +112,23 @@ func (request *Request) FindSpan(spanID [8]byte) (visit *Visit, call *Call, span
 	}
 }
 
+// FindLatestSpanTime returns the time of the last span that visit writes up to limit, those of its calls included.
+func (request *Request) FindLatestSpanTime(visit *Visit, limit time.Duration) (latest time.Duration, found bool) {
+	if visit.End <= limit {
+		return visit.End, true
+	}
+	latest = visit.Start
+	for spanIndex := int32(0); visit.GetSpanTime(spanIndex) <= limit; spanIndex++ {
+		latest, found = visit.GetSpanTime(spanIndex), true
+	}
+	for index := range request.Calls {
+		if call := &request.Calls[index]; call.Caller == visit.Index && call.HasSpan && call.End <= limit {
+			latest, found = max(latest, call.End), true
+		}
+	}
+	return latest, found
+}
+
 // EstimateSpanBytes extrapolates the size of the request from the first span of each visit.
 func (request *Request) EstimateSpanBytes() (spanBytes int) {
 	for _, visit := range request.Visits {

@@ -19,7 +19,7 @@ type Workload struct {
 	Hosts     []Host
 	// Streams has one element for each trigger phase, in order, then one for each class.
 	Streams []*Stream
-	// TriggeredCount is the number of requests in all phases.
+	// TriggeredCount is the number of requests in all phases, with their untriggered shares.
 	TriggeredCount int
 
 	seed                                      uint64
@@ -103,6 +103,17 @@ type Arrival struct {
 	// Index is unique in the stream. Triggered requests of all phases are numbered from 0 to TriggeredCount - 1.
 	Index int
 	Start time.Duration
+}
+
+// IsTriggered reports whether the request has sources. The draw is independent of all others, so the untriggered share of
+// a phase changes no span.
+func (arrival Arrival) IsTriggered() bool {
+	phase := arrival.Stream.Phase
+	if phase == nil || phase.UntriggeredShare == 0 {
+		return phase != nil
+	}
+	r := deriveRandom(arrival.getSeed(), 1)
+	return !r.drawBernoulli(phase.UntriggeredShare)
 }
 
 // Cursor iterates over the arrivals of a stream in time order. After the last one, Start is Never.

@@ -212,6 +212,20 @@ func TestNoVisitStartsDuringAnOutageOfItsService(t *testing.T) {
 	require.Positive(t, restartedCount)
 }
 
+func TestUntriggeredShareChangesNoVisit(t *testing.T) {
+	full, thinned := loadWorkload(t, "storm.yaml"), loadWorkload(t, "storm.yaml", "triggers.1.untriggered_share=0.7")
+	fullBuilder, thinnedBuilder := full.NewBuilder(), thinned.NewBuilder()
+	const requestCount = 10000
+	var triggeredCount float64
+	for index := range requestCount {
+		expected := fullBuilder.BuildRequest(Arrival{Stream: full.Streams[1], Index: index})
+		actual := thinnedBuilder.BuildRequest(Arrival{Stream: thinned.Streams[1], Index: index})
+		require.True(t, slices.EqualFunc(expected.Visits, actual.Visits, func(a, b Visit) bool { return a.Host == b.Host && a.End == b.End && a.GetID() == b.GetID() }))
+		triggeredCount += float64(len(actual.Sources))
+	}
+	assertClose(t, "triggered share", 0.3, triggeredCount/requestCount, 0.05)
+}
+
 // BenchmarkComputeShare is the preparation of a storm of 5 million requests on one of 1,000 machines.
 func BenchmarkComputeShare(b *testing.B) {
 	w := loadWorkload(b, "fleet-production.yaml")
