@@ -19,6 +19,8 @@ const (
 	unexplainedLoss      = "unexplained_loss"
 	lostAfterAcceptance  = "lost_after_acceptance"
 	acceptedBeforeStored = "accepted_before_stored"
+	needlesslyUnstored   = "needlessly_unstored"
+	undetectedGap        = "undetected_gap"
 	wronglyConfirmed     = "wrongly_confirmed"
 	wronglyIncomplete    = "wrongly_incomplete"
 	invalidResponse      = "invalid_response"
@@ -38,6 +40,9 @@ const (
 const (
 	maxAnswerTime = 10 * time.Second
 	maxFinishTime = 40 * time.Second
+	// minUnstoredTime is how long a trigger that is not deferred must wait for its spans before the answer stored: false.
+	// The cluster waits 1.5 s from the commit.
+	minUnstoredTime = time.Second
 	// maxPollLatency is the latency above which a read may have waited for an election.
 	maxPollLatency = 250 * time.Millisecond
 	// readBudgetTimeout is how long a read waits for memory before it gets 429.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -37,7 +38,8 @@ func (c *checker) getHistory(host string, at time.Duration) time.Duration {
 	return history
 }
 
-// hasFaultBeforeOverwrite reports whether the host itself failed before its ring overwrote the write.
+// hasFaultBeforeOverwrite reports whether the host itself failed before its ring overwrote the write, or
+// before a deferred trace had a status, until which the host may have kept the only copy.
 // Coordinators that are unreachable excuse nothing, so the readiness of the agent does not count.
 func (c *readChecker) hasFaultBeforeOverwrite(write *writeEvent, trigger *triggerEvent) bool {
 	start, end := write.Start-maxReconnectTime, c.read.End
@@ -46,6 +48,9 @@ func (c *readChecker) hasFaultBeforeOverwrite(write *writeEvent, trigger *trigge
 			end = probe.End
 			break
 		}
+	}
+	if index := slices.IndexFunc(c.reads, (*readEvent).isFinished); index >= 0 && c.wasDeferred() {
+		end = max(end, c.reads[index].End)
 	}
 	probes := c.getProbes(write.Node, start, end)
 	for index, probe := range probes {
@@ -58,7 +63,7 @@ func (c *readChecker) hasFaultBeforeOverwrite(write *writeEvent, trigger *trigge
 	return c.wasInterrupted(write.Node, start, end)
 }
 
-// checkStorageBeforeAcceptance requires a read that follows a 202 to have the spans that a connected host held before that trigger.
+// checkStorageBeforeAcceptance requires a read that follows a 202 with stored: true to have the spans that a connected host held before that trigger.
 // checkCompleteness requires the same of a finished read.
 func (c *readChecker) checkStorageBeforeAcceptance() {
 	if !c.read.isCollecting() {
@@ -66,7 +71,7 @@ func (c *readChecker) checkStorageBeforeAcceptance() {
 	}
 	for _, write := range c.listAbsentWrites(c.read) {
 		for _, trigger := range c.triggers {
-			if write.Status != http.StatusOK || trigger.Status != http.StatusAccepted || write.End >= trigger.Start || trigger.End >= c.read.Start {
+			if write.Status != http.StatusOK || trigger.Status != http.StatusAccepted || trigger.Unstored || write.End >= trigger.Start || trigger.End >= c.read.Start {
 				continue
 			}
 			if start := write.Start - maxReconnectTime; !c.wasUnreachable(write.Node, start, trigger.End) && !c.hasLostBuffer(write.Node, start, trigger.End) {

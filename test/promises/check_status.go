@@ -67,6 +67,7 @@ func (c *readChecker) checkCompleteness() {
 		c.reportRead(invalidResponse, "%s has evidence=%s and has_stock_span=%t", describeRead(read), read.Evidence, hasStockSpan)
 	}
 	absentWrites := c.listAbsentWrites(read)
+	c.checkGap(absentWrites)
 	for _, write := range absentWrites {
 		if c.checkAbsentWrite(write); read.Final {
 			c.checkLossAfterAcceptance(write)
@@ -111,14 +112,15 @@ func (c *readChecker) checkAbsentExport(write *writeEvent) {
 }
 
 // isDoubtExplained reports whether the host had a fault between the start of the request's period and the
-// first finished read of this revision.
+// first finished read of this revision that lists it. A status can change with no new revision.
 func (c *readChecker) isDoubtExplained(host string) bool {
 	start, end := c.getFirstTriggerTime(), c.read.End
 	for _, write := range c.writes {
 		start = min(start, write.RequestStart)
 	}
 	for _, read := range c.reads {
-		if read.isFinished() && read.Revision == c.read.Revision {
+		isListed := slices.ContainsFunc(read.Missing, func(missing missingHost) bool { return missing.Host == host })
+		if read.isFinished() && read.Revision == c.read.Revision && isListed {
 			end = min(end, read.End)
 		}
 	}

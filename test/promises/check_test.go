@@ -26,11 +26,11 @@ func newSampleRecord() *sampleRecord {
 	return &sampleRecord{
 		writeA:   writeEvent{exchange: newExchange("a", 1, 200), Input: inputLibrary, Spans: []span{spanA}},
 		writeB:   writeEvent{exchange: newExchange("b", 1, 200), Input: inputLibrary, Spans: []span{spanB}},
-		accepted: triggerEvent{newExchange("a", 2, 202), "first"},
-		refused:  triggerEvent{newExchange("a", 2, 429), "second"},
-		early:    readEvent{exchange: newExchange("c", 2, 200), TraceStatus: "collecting", TriggerNames: []string{"first"}},
+		accepted: triggerEvent{exchange: newExchange("a", 2, 202), Name: "first"},
+		refused:  triggerEvent{exchange: newExchange("a", 2, 429), Name: "second"},
+		early:    readEvent{exchange: newExchange("c", 2, 200), TraceStatus: "collecting", Gap: gapNone, TriggerNames: []string{"first"}},
 		final: readEvent{
-			exchange: newExchange("c", 30, 200), Final: true, TraceStatus: "complete", Revision: 1,
+			exchange: newExchange("c", 30, 200), Final: true, TraceStatus: "complete", Gap: gapNone, Revision: 1,
 			TriggerNames: []string{"first"}, Spans: []span{spanA, spanB},
 		},
 		probeA: probeEvent{exchange: newExchange("a", 31, 200), agentStatus: agentStatus{BufferBytes: 10e6}, Final: true, Ready: true, RSSBytes: 43e6},
@@ -82,6 +82,7 @@ func (r *sampleRecord) acceptSecondTrigger(second int) {
 // removeSpansOfB makes the final read incomplete, with one entry in missing.
 func (r *sampleRecord) removeSpansOfB(listedHost, reason string) {
 	r.final.Spans, r.final.TraceStatus, r.final.Missing = r.final.Spans[:1], "incomplete", []missingHost{{Host: listedHost, Reason: reason}}
+	r.final.Gap = gapSuspected
 }
 
 func (r *sampleRecord) listHostB() {
@@ -115,6 +116,16 @@ func (r *sampleRecord) pollWhileCollecting(firstSecond, lastSecond int) {
 	r.final.exchange = newExchange("c", lastSecond+1, 200)
 }
 
+// deferUntil makes the answer stored: false, and every read so far deferred if it starts before grantSecond.
+func (r *sampleRecord) deferUntil(grantSecond int) {
+	r.accepted.Unstored, r.final.WasGranted = true, true
+	for _, e := range append(r.extraEvents, event{Read: &r.early}) {
+		if e.Read != nil && e.Read.Start < time.Duration(grantSecond)*time.Second {
+			e.Read.Deferred, e.Read.Gap, e.Read.Spans = true, "", nil
+		}
+	}
+}
+
 func TestCheckerDetectsEachViolation(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -137,6 +148,34 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 			}
 		}, []string{unfinishedTrace}},
 		{"202 before the spans are stored", func(r *sampleRecord) { r.early.exchange = newExchange("c", 3, 200) }, []string{acceptedBeforeStored}},
+		{"stored: false after the wait", func(r *sampleRecord) {
+			r.early.exchange, r.accepted.Unstored = newExchange("c", 4, 200), true
+			r.accepted.End += 1500 * time.Millisecond
+		}, nil},
+		{"stored: false at once", func(r *sampleRecord) { r.accepted.Unstored = true }, []string{needlesslyUnstored}},
+		{"stored: false for a deferred trace", func(r *sampleRecord) { r.early.exchange = newExchange("c", 3, 200); r.deferUntil(10) }, nil},
+		{"stored: true for a deferred trace", func(r *sampleRecord) {
+			r.early.exchange = newExchange("c", 3, 200)
+			r.deferUntil(10)
+			r.accepted.Unstored = false
+		}, []string{acceptedBeforeStored}},
+		{"collecting for 40 s after the grant", func(r *sampleRecord) { r.pollWhileCollecting(3, 100); r.deferUntil(60) }, nil},
+		{"collecting for 41 s after the grant", func(r *sampleRecord) { r.pollWhileCollecting(3, 101); r.deferUntil(60) }, []string{unfinishedTrace}},
+		{"deferred with a gap", func(r *sampleRecord) { r.deferUntil(10); r.early.Gap = gapNone }, []string{invalidResponse}},
+		{"deferred span overwritten before a partition", func(r *sampleRecord) {
+			r.overwriteSpansOfB(2)
+			r.declareFault("partition,1006,1010,b")
+			r.deferUntil(20)
+		}, nil},
+		{"deferred span overwritten on a healthy host", func(r *sampleRecord) { r.overwriteSpansOfB(2); r.deferUntil(20) }, []string{lostAfterAcceptance}},
+		{"no gap field", func(r *sampleRecord) { r.early.Gap = "" }, []string{invalidResponse}},
+		{"complete with a gap", func(r *sampleRecord) { r.final.Gap = gapSuspected }, []string{invalidResponse}},
+		{"confirmed gap with no confirmed host", func(r *sampleRecord) { r.overwriteSpansOfB(1.3); r.final.Gap = gapConfirmed }, []string{invalidResponse}},
+		{"no gap without a referenced span", func(r *sampleRecord) { r.overwriteSpansOfB(1.3); r.final.Gap = gapNone }, []string{undetectedGap}},
+		{"no gap without an unreferenced span", func(r *sampleRecord) {
+			r.overwriteSpansOfB(1.3)
+			r.final.Gap, r.writeB.Unreferenced = gapNone, true
+		}, nil},
 		{"202 without the spans of a partitioned host", func(r *sampleRecord) {
 			r.early.exchange, r.early.Spans = newExchange("c", 3, 200), r.final.Spans[:1]
 			r.declareFault("partition,1001,1005,b")
@@ -146,7 +185,7 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"complete without a refused span", func(r *sampleRecord) { r.final.Spans, r.writeB.Status = r.final.Spans[:1], 503 }, []string{unreportedDrop}},
 		{"confirmed host with every span", func(r *sampleRecord) {
 			r.listHostB()
-			r.final.Missing[0].Confirmed, r.probeB.Ready = true, false
+			r.final.Missing[0].Confirmed, r.final.Gap, r.probeB.Ready = true, gapConfirmed, false
 		}, []string{wronglyConfirmed}},
 		{"whole trace lists a healthy host", (*sampleRecord).listHostB, []string{wronglyIncomplete}},
 		{"whole trace lists a disconnected host", func(r *sampleRecord) { r.listHostB(); r.probeB.Ready = false }, nil},
@@ -158,11 +197,13 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"wrapped host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "evicted"); r.probeB.Wrapped = true }, nil},
 		{"disconnected host wraps before a later read", func(r *sampleRecord) {
 			r.early.Spans, r.early.TraceStatus, r.early.Missing = r.final.Spans[:1], "incomplete", []missingHost{{Host: "b", Reason: "unreachable"}}
+			r.early.Gap = gapSuspected
 			r.removeSpansOfB("b", "evicted")
 			r.probeB.Ready, r.probeB.Wrapped = false, true
 		}, nil},
 		{"disconnected host reports a false eviction later", func(r *sampleRecord) {
 			r.early.Spans, r.early.TraceStatus, r.early.Missing = r.final.Spans[:1], "incomplete", []missingHost{{Host: "b", Reason: "unreachable"}}
+			r.early.Gap = gapSuspected
 			r.removeSpansOfB("b", "evicted")
 			r.declareFault("partition,1001,1030,b")
 		}, []string{unexplainedLoss}},

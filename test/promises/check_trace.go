@@ -26,6 +26,9 @@ func (c *checker) checkHistory(h *history) {
 	if index := slices.IndexFunc(h.reads, (*readEvent).isFinished); index >= 0 {
 		c.countStatus("first_", h, h.reads[index])
 	}
+	if h.wasDeferred() {
+		c.Counts["deferred_traces"]++
+	}
 	if h.isWronglyIncomplete {
 		c.Counts["wrongly_incomplete_traces"]++
 	}
@@ -52,6 +55,9 @@ func (c *checker) checkTriggerAnswer(h *history, trigger *triggerEvent) {
 	if !slices.Contains([]int{0, http.StatusAccepted, http.StatusTooManyRequests, http.StatusServiceUnavailable}, trigger.Status) {
 		c.reportViolation(invalidResponse, "trace %s: %s answered a trigger with status %d", h.traceID, trigger.Node, trigger.Status)
 	}
+	if trigger.Unstored {
+		c.checkUnstoredAnswer(h, trigger)
+	}
 	host := trigger.Node
 	if strings.Contains(host, "://") {
 		host = coordinatorHost
@@ -66,7 +72,20 @@ func (c *checker) checkTriggerAnswer(h *history, trigger *triggerEvent) {
 	}
 }
 
-// checkFinishTime limits the time for which a trace is collecting, whatever triggers join it. Only the intervals between
+// checkUnstoredAnswer keeps stored: false from being a way around checkStorageBeforeAcceptance.
+func (c *checker) checkUnstoredAnswer(h *history, trigger *triggerEvent) {
+	c.Counts["trigger_unstored"]++
+	if latency := trigger.End - trigger.Start; latency < minUnstoredTime && !h.wasDeferred() {
+		c.reportViolation(needlesslyUnstored, "trace %s: %s answered stored: false after %s, and no read shows a deferral", h.traceID, trigger.Node, latency)
+	}
+}
+
+func (h *history) wasDeferred() bool {
+	return slices.ContainsFunc(h.reads, func(read *readEvent) bool { return read.Deferred || read.WasGranted })
+}
+
+// checkFinishTime limits the time for which a trace is collecting and not deferred, whatever triggers join it.
+// Only the intervals between
 // consecutive successful polls count, because the shard may have had no leader in the others.
 func (c *checker) checkFinishTime(h *history) {
 	var elapsed, longest time.Duration
@@ -74,7 +93,7 @@ func (c *checker) checkFinishTime(h *history) {
 	for _, read := range h.reads {
 		if read.isFinished() {
 			elapsed = 0
-		} else if interval := read.End - previous.End; read.isCollecting() && previous.isCollecting() && interval <= maxPollInterval+maxPollLatency {
+		} else if interval := read.End - previous.End; read.isCollecting() && previous.isCollecting() && !previous.Deferred && interval <= maxPollInterval+maxPollLatency {
 			elapsed += interval
 		}
 		previous, longest = read, max(longest, elapsed)
@@ -111,6 +130,7 @@ func (c *readChecker) checkRead() {
 		c.checkTriggers()
 		c.checkEarlierReads()
 		c.checkSpans()
+		c.checkGapField()
 		c.checkStorageBeforeAcceptance()
 		c.checkCompleteness()
 	default:

@@ -52,10 +52,13 @@ func (c *client) fetchResponse(ctx context.Context, url, token, contentType stri
 	return response.StatusCode, content, err
 }
 
-func (c *client) postTrigger(ctx context.Context, node, url, traceID, name string) exchange {
+func (c *client) postTrigger(ctx context.Context, node, url, traceID, name string) *triggerEvent {
 	body := fmt.Appendf(nil, `{"trace_id": %q, "name": %q}`, traceID, name)
-	result, _ := c.sendRequest(ctx, node, url+"/api/v1/triggers", c.triggerToken, "application/json", body)
-	return result
+	result, content := c.sendRequest(ctx, node, url+"/api/v1/triggers", c.triggerToken, "application/json", body)
+	// An answer that does not say stored: false is held to the stronger promise.
+	answer := struct{ Stored bool }{Stored: true}
+	_ = json.Unmarshal(content, &answer)
+	return &triggerEvent{exchange: result, Name: name, Unstored: result.Status == http.StatusAccepted && !answer.Stored}
 }
 
 type jsonAttributes []struct {
@@ -74,9 +77,12 @@ func (attributes jsonAttributes) getValue(key string) string {
 
 // jsonTrace is the body of GET /api/v1/traces/{trace_id}.
 type jsonTrace struct {
-	Status   string
-	Revision int
-	Triggers []struct {
+	Status    string
+	Gap       string
+	Deferred  bool
+	GrantedAt time.Time `json:"granted_at"`
+	Revision  int
+	Triggers  []struct {
 		Name       string
 		AcceptedAt time.Time `json:"accepted_at"`
 	}
@@ -106,9 +112,14 @@ func (content spanContent) computeDigest(service, payload string) span {
 	return span{ID: content.SpanID, Digest: crc32.ChecksumIEEE(fmt.Appendln(nil, content, service, payload))}
 }
 
-// readTrace returns a read with an empty TraceStatus if the body of a 200 response is not a trace.
+// readTrace returns a read with an empty TraceStatus if the body of a 200 response is not a trace. The reads of half
+// of the traces promote them, so that a record has both ways out of a backlog.
 func (c *client) readTrace(ctx context.Context, url, traceID string) *readEvent {
-	result, content := c.sendRequest(ctx, url, url+"/api/v1/traces/"+traceID, c.readToken, "", nil)
+	path := "/api/v1/traces/" + traceID
+	if traceID[0] < '8' {
+		path += "?promote=false"
+	}
+	result, content := c.sendRequest(ctx, url, url+path, c.readToken, "", nil)
 	read := &readEvent{exchange: result}
 	if read.Status != http.StatusOK {
 		return read
@@ -119,6 +130,7 @@ func (c *client) readTrace(ctx context.Context, url, traceID string) *readEvent 
 		return read
 	}
 	read.TraceStatus, read.Revision, read.Missing, read.Evidence = trace.Status, trace.Revision, trace.Missing, trace.Evidence
+	read.Gap, read.Deferred, read.WasGranted = trace.Gap, trace.Deferred, !trace.GrantedAt.IsZero()
 	if !trace.WatchedUntil.IsZero() && len(trace.Triggers) > 0 {
 		read.LateWindow = trace.WatchedUntil.Sub(trace.Triggers[0].AcceptedAt)
 	}

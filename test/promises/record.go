@@ -61,6 +61,8 @@ type writeEvent struct {
 type triggerEvent struct {
 	exchange
 	Name string `json:"name"`
+	// Unstored says that the trigger was accepted with stored: false.
+	Unstored bool `json:"unstored,omitempty"`
 }
 
 // readEvent is one GET of a trace.
@@ -68,6 +70,9 @@ type readEvent struct {
 	exchange
 	Final        bool          `json:"final,omitempty"` // The last read of this trace from this coordinator.
 	TraceStatus  string        `json:"trace_status,omitempty"`
+	Gap          string        `json:"gap,omitempty"`
+	Deferred     bool          `json:"deferred,omitempty"`
+	WasGranted   bool          `json:"was_granted,omitempty"` // The trace has granted_at.
 	Revision     int           `json:"revision,omitempty"`
 	TriggerNames []string      `json:"trigger_names,omitempty"`
 	Missing      []missingHost `json:"missing,omitempty"`

@@ -158,14 +158,14 @@ func (r *request) startTrigger(ctx context.Context, name string) {
 	host, coordinatorIndex, route := drawElement(r.random, r.visited), r.random.IntN(len(r.coordinatorURLs)), r.random.IntN(4)
 	coordinatorURL := r.coordinatorURLs[coordinatorIndex]
 	r.triggers.Go(func() {
-		trigger := &triggerEvent{Name: name}
+		var trigger *triggerEvent
 		switch {
 		case route == 0:
-			trigger.exchange = r.postTrigger(ctx, coordinatorURL, coordinatorURL, r.traceID.String(), name)
+			trigger = r.postTrigger(ctx, coordinatorURL, coordinatorURL, r.traceID.String(), name)
 		case route == 1 || host.provider == nil:
-			trigger.exchange = r.postTrigger(ctx, host.host, host.url, r.traceID.String(), name)
+			trigger = r.postTrigger(ctx, host.host, host.url, r.traceID.String(), name)
 		default:
-			trigger.exchange = r.triggerThroughLibrary(host, name)
+			trigger = r.triggerThroughLibrary(host, name)
 		}
 		r.record.appendEvent(event{TraceID: r.traceID.String(), Trigger: trigger})
 		if trigger.Status == http.StatusAccepted {
@@ -178,18 +178,23 @@ func (r *request) startTrigger(ctx context.Context, name string) {
 	})
 }
 
-func (r *request) triggerThroughLibrary(host *agent, name string) exchange {
-	result := exchange{Node: host.host, Start: r.getElapsed()}
-	answer := make(chan error, 1)
-	host.provider.SubmitTrigger(r.traceID, name, 0, func(_ sdk.TraceID, _ uint64, err error) { answer <- err })
-	select {
-	case err := <-answer:
-		result.Status = convertTriggerError(err)
-	case <-time.After(requestTimeout):
-		result.Error = "the library did not call the callback"
+func (r *request) triggerThroughLibrary(host *agent, name string) *triggerEvent {
+	trigger := &triggerEvent{exchange: exchange{Node: host.host, Start: r.getElapsed()}, Name: name}
+	type answer struct {
+		result sdk.TriggerResult
+		err    error
 	}
-	result.End = r.getElapsed()
-	return result
+	answers := make(chan answer, 1)
+	host.provider.SubmitTriggerWithResult(r.traceID, name, 0, func(_ sdk.TraceID, _ uint64, result sdk.TriggerResult, err error) { answers <- answer{result, err} })
+	select {
+	case received := <-answers:
+		trigger.Status = convertTriggerError(received.err)
+		trigger.Unstored = received.err == nil && !received.result.Stored
+	case <-time.After(requestTimeout):
+		trigger.Error = "the library did not call the callback"
+	}
+	trigger.End = r.getElapsed()
+	return trigger
 }
 
 func convertTriggerError(err error) (status int) {
