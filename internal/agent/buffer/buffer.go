@@ -41,6 +41,8 @@ type Options struct {
 	WaitForRelease func() error
 	// Redact, if not nil, rewrites each span as it is pinned.
 	Redact pin.RedactFunc
+	// KeepsSpans, if not nil, reports whether Redact now returns every span unchanged.
+	KeepsSpans func() bool
 	// CanRedact, if not nil, suspends all copying of spans into pins while it returns false.
 	CanRedact func() bool
 	// PrepareToCopy, if not nil, is called before a pin copies that many bytes to the heap.

@@ -91,6 +91,8 @@ type recopyingVisitor struct{ *transaction }
 
 func (recopyingVisitor) VisitBreadcrumbs([]byte) {}
 
+func (recopyingVisitor) StartEncoded(int) bool { return false }
+
 func (visitor recopyingVisitor) VisitSpan(span *ring.Span) {
 	spanBytes := visitor.spanBytes
 	visitor.spanBytes = 0

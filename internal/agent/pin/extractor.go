@@ -35,14 +35,18 @@ type extractor struct {
 
 func (e *extractor) setIndexedKeys(keys []string) { e.indexedKeys, e.sourceID = slices.Clone(keys), 0 }
 
-// describeSpan adds what a span says to s. source, data and fields are those of the span after redaction.
-func (e *extractor) describeSpan(s *state, span *ring.Span, source *otlp.Source, data []byte, fields *otlp.SpanFields) {
-	s.interval = s.interval.Union(fields.GetInterval())
-	if fields.Kind == otlp.SpanKindProducer {
+// describeOutline adds what a span says to s, apart from its attributes. source and outline are those after redaction.
+func (e *extractor) describeOutline(s *state, span *ring.Span, source *otlp.Source, outline *ring.Outline) {
+	s.interval = s.interval.Union(outline.Interval)
+	if outline.Flags&ring.OutlineProducer != 0 {
 		s.flags |= model.ReportProducerSpan
 	}
 	e.addSourceTerms(s, span.SourceID, source)
-	e.addSpanTerms(s, fields)
+	e.addSpanTerms(s, outline)
+}
+
+// describeAttributes adds the rest. data and fields are those of the span after redaction.
+func (e *extractor) describeAttributes(s *state, span *ring.Span, data []byte, fields *otlp.SpanFields) {
 	if span.IsHint {
 		s.addHint(e.key.FindHost(fields.TraceState))
 	} else if len(e.indexedKeys) == 0 {
@@ -77,14 +81,14 @@ func (e *extractor) addSourceTerms(s *state, sourceID uint64, source *otlp.Sourc
 	}
 }
 
-func (e *extractor) addSpanTerms(s *state, fields *otlp.SpanFields) {
-	if fields.StatusCode == otlp.StatusError {
+func (e *extractor) addSpanTerms(s *state, outline *ring.Outline) {
+	if outline.Flags&ring.OutlineError != 0 {
 		s.addTerm(model.TermError, nil, math.MaxInt)
 	}
-	if fields.IsEntry() {
-		e.value = model.ShortenTermValue(append(append(append(e.value[:0], e.service...), model.TermSeparator...), fields.Name...))
+	if outline.Flags&ring.OutlineEntry != 0 {
+		e.value = model.ShortenTermValue(append(append(append(e.value[:0], e.service...), model.TermSeparator...), outline.Name...))
 		s.addTerm(model.TermOperation, e.value, maxTermListBytes*3/4)
-		if fields.IsRoot() {
+		if outline.Flags&ring.OutlineRoot != 0 {
 			s.addTerm(model.TermRoot, e.value, maxTermListBytes)
 		}
 	}

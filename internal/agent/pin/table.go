@@ -69,6 +69,8 @@ type Options struct {
 	Stalls        *summary.StallLog
 	Input         InputInfo
 	Redact        RedactFunc // May be nil.
+	// KeepsSpans, if not nil, reports whether Redact now returns every span unchanged.
+	KeepsSpans func() bool
 	// CanRedact, if not nil, suspends all copying of spans into pins while it returns false.
 	CanRedact func() bool
 	// PrepareToCopy is called before a span or a block of that size is copied to the heap.
@@ -114,7 +116,7 @@ func NewTable(options Options) *Table {
 
 func (t *Table) resetTransaction() {
 	t.current = transaction{
-		arena: t.Arena, clock: t.Clock, stalls: t.Stalls, input: t.Input, redact: t.Redact, prepareToCopy: t.PrepareToCopy,
+		arena: t.Arena, clock: t.Clock, stalls: t.Stalls, input: t.Input, redact: t.Redact, keepsSpans: t.KeepsSpans, prepareToCopy: t.PrepareToCopy,
 		extractor: extractor{indexedKeys: t.current.extractor.indexedKeys, key: t.current.extractor.key},
 	}
 }

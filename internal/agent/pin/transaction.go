@@ -38,6 +38,7 @@ type transaction struct {
 	stalls        *summary.StallLog
 	input         InputInfo
 	redact        RedactFunc
+	keepsSpans    func() bool
 	prepareToCopy func(byteCount int)
 
 	root             arena.Reference // Of the committed state, or zero.
@@ -226,12 +227,12 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 
 // copySpan adds a span to the current block.
 func (x *transaction) copySpan(span *ring.Span) {
-	if int(x.spanBytes)+len(span.Data) > model.MaxTraceBytes || x.endOffset > maxStreamBytes {
+	if x.exceedsSizeLimit(len(span.Data)) {
 		x.flags |= model.ReportSizeLimit
 		return
 	}
-	if !x.firm && x.flags&model.ReportPinCapacity != 0 {
-		return // The pin will be discarded.
+	if x.willBeDiscarded() {
+		return
 	}
 	x.prepareToCopy(len(span.Data))
 	source, data := &span.Source, span.Data
@@ -242,14 +243,49 @@ func (x *transaction) copySpan(span *ring.Span) {
 	}
 	var fields otlp.SpanFields
 	if otlp.ScanSpan(data, &fields) == nil {
-		x.extractor.describeSpan(&x.state, span, source, data, &fields)
-		x.recordActivity(x.estimateStartTime(span, fields.GetInterval()))
+		var outline ring.Outline
+		outline.SetFields(&fields)
+		x.extractor.describeOutline(&x.state, span, source, &outline)
+		x.extractor.describeAttributes(&x.state, span, data, &fields)
+		x.recordActivity(x.estimateStartTime(span, outline.Interval))
 	}
 	x.spanBytes += uint32(len(data))
 	// Each block repeats its source, which must not become most of the stream.
 	if x.encoder.AddSpan(source, data); x.encoder.Len() >= max(targetBlockBytes, 2*(len(source.Resource)+len(source.Scope))) {
 		x.flushBlock()
 	}
+}
+
+func (x *transaction) exceedsSizeLimit(addedBytes int) bool {
+	return int(x.spanBytes)+addedBytes > model.MaxTraceBytes || x.endOffset > maxStreamBytes
+}
+
+func (x *transaction) willBeDiscarded() bool { return !x.firm && x.flags&model.ReportPinCapacity != 0 }
+
+// StartEncoded implements ring.EncodedVisitor.
+func (x *transaction) StartEncoded(spanBytes int) bool {
+	needsAttributes := len(x.extractor.indexedKeys) > 0 || x.redact != nil && (x.keepsSpans == nil || !x.keepsSpans())
+	if needsAttributes || x.exceedsSizeLimit(spanBytes) || x.willBeDiscarded() {
+		return false
+	}
+	x.flushBlock()
+	x.prepareToCopy(spanBytes)
+	x.spanBytes += uint32(spanBytes)
+	return true
+}
+
+// VisitOutline implements ring.EncodedVisitor.
+func (x *transaction) VisitOutline(span *ring.Span, outline *ring.Outline) {
+	x.extractor.describeOutline(&x.state, span, &span.Source, outline)
+	if x.encoder.Len() == 0 { // The outlines share their interval, and the first has the earliest arrival.
+		x.recordActivity(x.estimateStartTime(span, outline.Interval))
+	}
+	x.encoder.AddEncodedSpan(&span.Source)
+}
+
+// FinishEncoded implements ring.EncodedVisitor.
+func (x *transaction) FinishEncoded(sequence []byte) {
+	x.storeBlock(x.encoder.AppendEncodedBlock(x.block, sequence))
 }
 
 // estimateStartTime returns a time at which a span had not started yet. Its clock may be wrong, so it counts as having waited
@@ -287,8 +323,10 @@ func (x *transaction) rememberSpan(span *ring.Span) bool {
 	return true
 }
 
-func (x *transaction) flushBlock() {
-	encoded := x.encoder.AppendBlock(x.block)
+func (x *transaction) flushBlock() { x.storeBlock(x.encoder.AppendBlock(x.block)) }
+
+// storeBlock adds a block, which was appended to x.block, to the pin's stream.
+func (x *transaction) storeBlock(encoded []byte) {
 	if x.block = codec.ResetScratch(encoded); len(encoded) == 0 {
 		return
 	}

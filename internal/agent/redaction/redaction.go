@@ -87,9 +87,14 @@ func (redactor *Redactor) Clone() *Redactor {
 	return clone
 }
 
+// KeepsSpans reports whether the Config redacts nothing.
+func (redactor *Redactor) KeepsSpans() bool {
+	return redactor.keyPattern == nil && len(redactor.patterns) == 0 && redactor.cardPrefix == nil
+}
+
 // Redact returns the redacted form of a valid source and span: the arguments, or copies that are valid until the next call.
 func (redactor *Redactor) Redact(source *otlp.Source, span []byte) (*otlp.Source, []byte) {
-	if redactor.keyPattern == nil && len(redactor.patterns) == 0 && redactor.cardPrefix == nil {
+	if redactor.KeepsSpans() {
 		return source, span
 	}
 	return redactor.redactSource(source), redactor.redactSpan(span)

@@ -36,10 +36,12 @@ const (
 // compactor holds the block that is being built. It is empty between calls of Ring methods, so it needs no recovery.
 type compactor struct {
 	compressor         compressor
+	encoder            fragmentEncoder
 	block              []byte
 	stagedBytes        int             // The size of block if no span had been discarded, plus that of renewed sources.
 	smallBlockCount    int             // The number of next blocks with the target smallBlockBytes.
 	spanRecords        []*recordHeader // Of the fragment that is being staged.
+	spanSources        []uint64        // Parallel to spanRecords.
 	fragments          []fragment
 	breadcrumbs        summary.Breadcrumbs
 	encodedBreadcrumbs []byte // Of all fragments.
@@ -116,20 +118,39 @@ func (r *Ring) finishFragment(staged *fragment, last *recordHeader) {
 	staged.summary = last.summary
 	staged.watch, staged.lastArrivedAt, staged.spanCount = last.watch, last.arrivedAt, uint32(len(s.spanRecords))
 	if last.watch != WatchStored && last.pinState != pinHeld {
-		previousSource, startPosition := uint64(0), r.summaries.head
-		for _, record := range s.spanRecords {
-			source := r.renewSource(binary.LittleEndian.Uint64(record.getPayload()))
-			s.appendEntry(record, source, previousSource)
-			if previousSource = source; source >= r.summaries.tail && (staged.oldestSource == 0 || source < staged.oldestSource) {
-				staged.oldestSource = source
-			}
-		}
-		s.stagedBytes += int(r.summaries.head - startPosition) // Renewed sources precede all fragments of the block.
+		r.stageSpans(staged)
 	}
 	staged.length = uint32(len(s.block)) - staged.offset
 	start := len(s.encodedBreadcrumbs)
 	s.encodedBreadcrumbs = s.breadcrumbs.AppendTo(s.encodedBreadcrumbs)
 	staged.breadcrumbs = s.encodedBreadcrumbs[start:]
+}
+
+// stageSpans appends the spans of a fragment to the block.
+func (r *Ring) stageSpans(staged *fragment) {
+	s, startPosition := &r.compactor, r.summaries.head
+	s.spanSources = s.spanSources[:0]
+	for _, record := range s.spanRecords {
+		source := r.renewSource(binary.LittleEndian.Uint64(record.getPayload()))
+		s.spanSources = append(s.spanSources, source)
+		if source >= r.summaries.tail && (staged.oldestSource == 0 || source < staged.oldestSource) {
+			staged.oldestSource = source
+		}
+	}
+	s.stagedBytes += int(r.summaries.head - startPosition) // Renewed sources precede all fragments of the block.
+
+	isEncoded := false
+	if s.compressor.mode != CompressionNone {
+		s.block, isEncoded = s.encoder.appendFragment(s.block, s.spanRecords, s.spanSources)
+	}
+	if isEncoded {
+		return
+	}
+	var previousSource uint64
+	for index, record := range s.spanRecords {
+		s.appendEntry(record, s.spanSources[index], previousSource)
+		previousSource = s.spanSources[index]
+	}
 }
 
 func (s *compactor) stageRecord(staged *fragment, record *recordHeader) {
@@ -146,7 +167,7 @@ func (s *compactor) stageRecord(staged *fragment, record *recordHeader) {
 
 // appendEntry adds a span to the block. previousSource is the source position of the fragment's last span.
 func (s *compactor) appendEntry(record *recordHeader, source, previousSource uint64) {
-	span := record.getPayload()[sourcePositionBytes:]
+	span := record.getSpan()
 	var descriptor uint64
 	if len(span) >= traceIDFieldBytes && len(span) <= maxShortenedSpanBytes &&
 		string(span[:len(traceIDTag)]) == traceIDTag && model.TraceID(span[len(traceIDTag):]) == record.traceID {
@@ -169,7 +190,8 @@ func (r *Ring) flushBlock() {
 	if len(s.fragments) == 0 {
 		return
 	}
-	kind, body := s.compressor.compressBlock(s.block)
+	kind, body := s.compressor.compressBlock(s.block, len(s.block)-s.encoder.blockBytes)
+	s.encoder.finishBlock(len(s.block), len(body))
 	blockPosition := r.appendFrame(&r.spans, kind, WatchNone, body)
 	for index := range s.fragments {
 		s.fragments[index].blockPosition = blockPosition

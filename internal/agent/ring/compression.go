@@ -49,32 +49,58 @@ func (c Compression) getMaxRecentBytes() uint64 {
 	return math.MaxUint64
 }
 
-// maxSkippedBlockCount bounds the backoff after blocks that did not compress.
-const maxSkippedBlockCount = 31
+const (
+	// maxSkipCount bounds the backoff after input that did not compress.
+	maxSkipCount = 31
+	// minEntryShare is the inverse of the share of a block below which its entries stay raw. That costs at most 5% of the history.
+	minEntryShare = 16
+)
 
-// compressor compresses blocks. It backs off exponentially on incompressible input.
-type compressor struct {
-	mode         Compression
-	backoffCount int // The number of blocks to skip after the next failure.
-	skipCount    int // The number of blocks to skip now.
-	output       []byte
+// backoff skips exponentially more attempts to compress while they fail.
+type backoff struct {
+	nextSkipCount int // The number of attempts to skip after the next failure.
+	skipCount     int // The number of attempts to skip now.
 }
 
-// compressBlock returns the body to store. A block stays raw unless it shrinks by a third, because a pin reads a raw
-// block in place but must decode the whole of a compressed one.
-func (c *compressor) compressBlock(block []byte) (frameKind, []byte) {
-	if c.mode == CompressionNone || len(block) == 0 || len(block) > compression.MaxBytes {
-		return frameRawBlock, block
+// takeSkip reports whether to skip this attempt.
+func (b *backoff) takeSkip() bool {
+	if b.skipCount == 0 {
+		return false
 	}
-	if c.skipCount > 0 {
-		c.skipCount--
+	b.skipCount--
+	return true
+}
+
+func (b *backoff) recordResult(isSuccess bool) {
+	if isSuccess {
+		b.nextSkipCount = 0
+		return
+	}
+	b.skipCount = b.nextSkipCount
+	b.nextSkipCount = min(2*b.nextSkipCount+1, maxSkipCount)
+}
+
+// isWorthDecoding reports whether compression has saved a third of rawBytes. A pin reads raw bytes in place, but must decode the
+// whole of a compressed block.
+func isWorthDecoding(savedBytes, rawBytes int) bool { return savedBytes >= rawBytes/3 }
+
+// compressor compresses blocks.
+type compressor struct {
+	backoff
+	mode   Compression
+	output []byte
+}
+
+// compressBlock returns the body to store. entryBytes is the part of block that is not in encoded fragments.
+func (c *compressor) compressBlock(block []byte, entryBytes int) (frameKind, []byte) {
+	if c.mode == CompressionNone || entryBytes <= len(block)/minEntryShare || len(block) > compression.MaxBytes || c.takeSkip() {
 		return frameRawBlock, block
 	}
 	var isCompressed bool
-	if c.output, isCompressed = compression.Append(c.output[:0], block); isCompressed && len(c.output) <= len(block)*2/3 {
-		c.backoffCount = 0
-		return frameCompressedBlock, c.output
+	c.output, isCompressed = compression.Append(c.output[:0], block)
+	isSmall := isCompressed && isWorthDecoding(len(block)-len(c.output), entryBytes)
+	if c.recordResult(isSmall); !isSmall {
+		return frameRawBlock, block
 	}
-	c.skipCount, c.backoffCount = c.backoffCount, min(2*c.backoffCount+1, maxSkippedBlockCount)
-	return frameRawBlock, block
+	return frameCompressedBlock, c.output
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/encoding/compression"
+	"github.com/dalmora-pay/retrace/internal/encoding/compression/fieldcodec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
@@ -58,6 +59,8 @@ type traceReader struct {
 	blockScratch  []byte
 	sourceScratch []byte
 	spanScratch   []byte
+	outlines      outlineReader
+	fields        fieldcodec.Decoder
 }
 
 // ReadTrace passes to visitor the records of a trace that after does not count. after is the Summary of an earlier
@@ -167,8 +170,17 @@ func (r *Ring) deliverFragment(position uint64) *summary.Summary {
 	reader.recordNumber = found.summary.RecordCount
 	reader.visitor.VisitBreadcrumbs(found.breadcrumbs)
 
+	if content := r.readEntries(found); len(content) > 0 && content[0] == encodedMarker {
+		r.deliverEncodedFragment(found, content[1:])
+	} else {
+		r.deliverEntries(found, content)
+	}
+	return &found.summary
+}
+
+func (r *Ring) deliverEntries(found *fragment, content []byte) {
+	reader, entries := &r.reader, codec.NewReader(content)
 	number, sourcePosition := found.summary.SpanCount-found.spanCount, uint64(0)
-	entries := codec.NewReader(r.readEntries(found))
 	for entries.HasMore() {
 		descriptor := entries.ReadUvarint32()
 		if descriptor&entryHasSource != 0 {
@@ -179,13 +191,20 @@ func (r *Ring) deliverFragment(position uint64) *summary.Summary {
 			reader.spanScratch = append(append(append(reader.spanScratch[:0], traceIDTag...), found.traceID[:]...), reader.span.Data...)
 			reader.span.Data = reader.spanScratch
 		}
-		reader.span.ArrivedAt, reader.span.ArrivedBy, reader.span.IsHint = found.firstArrivedAt, found.lastArrivedAt, descriptor&entryIsHint != 0
-		if number++; number == found.summary.SpanCount && found.spanCount == found.recordCount {
-			reader.span.ArrivedAt = found.lastArrivedAt
-		}
+		number++
+		reader.setArrivalTimes(found, number)
+		reader.span.IsHint = descriptor&entryIsHint != 0
 		r.deliverSpan(number, sourcePosition)
 	}
-	return &found.summary
+}
+
+// setArrivalTimes describes the span of a fragment that has this number in its trace.
+func (reader *traceReader) setArrivalTimes(found *fragment, number uint32) {
+	reader.span.ArrivedAt = found.firstArrivedAt
+	reader.span.ArrivedBy = found.lastArrivedAt
+	if number == found.summary.SpanCount && found.spanCount == found.recordCount {
+		reader.span.ArrivedAt = found.lastArrivedAt
+	}
 }
 
 // readEntries returns the span entries of a fragment, or nil if none is requested or its block is unreadable.
@@ -215,14 +234,19 @@ func (r *Ring) deliverSpan(number uint32, sourcePosition uint64) {
 	if number <= reader.spanNumber || sourcePosition < r.summaries.tail {
 		return
 	}
-	if reader.span.SourceID != sourcePosition {
-		reader.span.Source, reader.span.IsPlugin = decodeSource(r.summaries.readBody(r.summaries.readFrame(sourcePosition), &reader.sourceScratch))
-		reader.span.SourceID = sourcePosition
-	}
+	r.loadSource(sourcePosition)
 	reader.skipSpansThrough(number - 1)
 	reader.spanNumber = number
 	reader.remainingBytes -= len(reader.span.Data)
 	reader.visitor.VisitSpan(&reader.span)
+}
+
+// loadSource gives reader.span the source at position, which is not evicted.
+func (r *Ring) loadSource(position uint64) {
+	if reader := &r.reader; reader.span.SourceID != position {
+		reader.span.Source, reader.span.IsPlugin = decodeSource(r.summaries.readBody(r.summaries.readFrame(position), &reader.sourceScratch))
+		reader.span.SourceID = position
+	}
 }
 
 // AppendMatches appends the ID of each trace that has this key and at least one record, once.

@@ -69,6 +69,8 @@ func (h *recordHeader) getBytes() []byte {
 
 func (h *recordHeader) getPayload() []byte { return h.getBytes()[recordHeaderBytes:] }
 
+func (h *recordHeader) getSpan() []byte { return h.getPayload()[sourcePositionBytes:] }
+
 func (h *recordHeader) isSpan() bool { return h.kind == kindExactSpan || h.kind == kindHintSpan }
 
 func (h *recordHeader) computeChecksum(position uint64) uint32 {
