@@ -2,6 +2,7 @@ package shmqueue_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -108,4 +109,30 @@ func TestExitWithBacklogBeyondTheLaneIsLossOfAllTraces(t *testing.T) {
 	p.writeVisits(255)
 	p.closeWithoutFlush(t)
 	require.NotEmpty(t, waitForQueueDeletion(t, agent).Drops)
+}
+
+func TestExitAbortsThousandsOfOpenVisitsAndNoEndedOne(t *testing.T) {
+	const visitCount = 6000
+	agent := queuetest.NewAgent(t, "host")
+	agent.Options.BudgetBytes = 32 << 20
+	p, random := startProducer(t, agent.Start(), 0), rand.New(rand.NewPCG(1, 2))
+	events, expected := make([]model.Event, visitCount), map[model.TraceID]bool{}
+	for index := range events {
+		id := model.TraceID{1, byte(index), byte(index >> 8)}
+		events[index] = model.Event{TraceID: id, Kind: model.EventVisitStart, VisitID: random.Uint64(), Visit: model.Visit{Flags: model.VisitRoot}}
+		p.WriteEvent(&events[index])
+	}
+	for index, event := range events {
+		if event.Kind = model.EventVisitEnd; index%2 == 0 {
+			p.WriteEvent(&event)
+		} else {
+			expected[event.TraceID] = true
+		}
+	}
+	p.closeWithoutFlush(t)
+	aborted := collectTraceIDs(waitForQueueDeletion(t, agent).FilterEvents(model.EventVisitAbort))
+	for id := range aborted {
+		require.True(t, expected[id], "trace %s has ended", id)
+	}
+	require.Greater(t, len(aborted), len(expected)*98/100, "only a full bucket forgets a visit")
 }

@@ -2,14 +2,16 @@ package shmqueue
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 const (
-	visitsPerBucket  = 8 // Their IDs fill one cache line.
-	visitBucketBytes = int(unsafe.Sizeof(visitBucket{}))
+	visitsPerBucket   = 8 // Their IDs fill one cache line.
+	recentBucketCount = 16
+	visitBucketBytes  = int(unsafe.Sizeof(visitBucket{}))
 )
 
 // visitBucket holds open visits. A zero visit ID marks a free entry.
@@ -21,41 +23,47 @@ type visitBucket struct {
 // openVisitTable lists the visits of one queue that have started and not ended, so that the server can abort them when the
 // process is gone. It is in the queue file, and so survives a restart of the agent.
 //
+// Most visits are short, so each first tries a bucket among the first recentBucketCount, which stay in the CPU cache.
 // A full bucket forgets a visit. That costs only time: the visit stays open, and its trace waits for the coordinator's timeout.
 type openVisitTable []visitBucket
-
-func (table openVisitTable) getBucket(event *model.Event) *visitBucket {
-	hash := (binary.LittleEndian.Uint64(event.TraceID[:]) ^ binary.BigEndian.Uint64(event.TraceID[8:]) + event.VisitID) * hashMultiplier
-	return &table[(hash>>32)*uint64(len(table))>>32]
-}
 
 // applyEvent adds the visit that event starts, or removes the one that it ends.
 func (table openVisitTable) applyEvent(event *model.Event) {
 	if len(table) == 0 || event.Kind == model.EventCall {
 		return
 	}
-	bucket := table.getBucket(event)
-	if event.Kind == model.EventVisitStart {
-		bucket.addVisit(event)
-		return
-	}
-	for index := range bucket.visitIDs {
-		if bucket.visitIDs[index] == event.VisitID && bucket.traceIDs[index] == event.TraceID {
-			bucket.visitIDs[index] = 0
+	hash := (binary.LittleEndian.Uint64(event.TraceID[:]) ^ binary.BigEndian.Uint64(event.TraceID[8:]) + event.VisitID) * hashMultiplier >> 32
+	recent, other := &table[hash*uint64(min(len(table), recentBucketCount))>>32], &table[uint64(uint16(hash))*uint64(len(table))>>16]
+	switch {
+	case event.Kind != model.EventVisitStart:
+		if !recent.removeVisit(event) {
+			other.removeVisit(event)
 		}
+	case !recent.addVisit(event) && !other.addVisit(event):
+		other.setEntry(int(event.VisitID%visitsPerBucket), event)
 	}
 }
 
-func (bucket *visitBucket) addVisit(event *model.Event) {
-	freeIndex := int(event.VisitID % visitsPerBucket)
+func (bucket *visitBucket) setEntry(index int, event *model.Event) {
+	bucket.traceIDs[index] = event.TraceID
+	bucket.visitIDs[index] = event.VisitID
+}
+
+func (bucket *visitBucket) addVisit(event *model.Event) (isAdded bool) {
+	index := slices.Index(bucket.visitIDs[:], 0)
+	if index >= 0 {
+		bucket.setEntry(index, event)
+	}
+	return index >= 0
+}
+
+func (bucket *visitBucket) removeVisit(event *model.Event) (isRemoved bool) {
 	for index := range bucket.visitIDs {
-		if bucket.visitIDs[index] == 0 {
-			freeIndex = index
-			break
+		if bucket.visitIDs[index] == event.VisitID && bucket.traceIDs[index] == event.TraceID {
+			bucket.visitIDs[index], isRemoved = 0, true
 		}
 	}
-	bucket.traceIDs[freeIndex] = event.TraceID
-	bucket.visitIDs[freeIndex] = event.VisitID
+	return isRemoved
 }
 
 // abortVisits empties the table into sink. After errSinkFull, the next call continues.

@@ -150,6 +150,7 @@ type drainer struct {
 	assembler
 	chunk              [chunkBytes]byte
 	event              model.Event
+	record             counted.Record
 	traceIDs           []model.TraceID
 	startedAt          time.Time                      // Of the current pass.
 	backlogAge         time.Duration                  // Of the oldest backlog that the pass found.
@@ -391,11 +392,11 @@ func (q *queueReader) deliverEvent(event *model.Event, sink Sink) {
 }
 
 func (d *drainer) deliverLine(q *queueReader, line []byte, sink Sink) bool {
-	record := counted.ParseRecord(line, d.key.Load())
+	record := &d.record
+	record.Parse(line, d.key.Load())
 	switch {
 	case record.Event.Kind != 0:
-		d.event = record.Event
-		q.deliverEvent(&d.event, sink)
+		q.deliverEvent(&record.Event, sink)
 	case record.Event.TraceID != model.TraceID{}:
 		d.invalidRecordCount.Add(1)
 		sink.MarkDropped(record.Event.TraceID)

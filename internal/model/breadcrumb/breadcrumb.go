@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -93,8 +94,9 @@ func decodeID(id *[8]byte, digits []byte) bool {
 	if len(digits) != 2*len(id) {
 		return false
 	}
-	_, err := hex.Decode(id[:], digits)
-	return err == nil
+	value, isValid := codec.ParseHex64((*[16]byte)(digits))
+	binary.BigEndian.PutUint64(id[:], value)
+	return isValid
 }
 
 // ReadVisit returns the visit of a remote parent that sent parentSpanID in traceparent and value, which may be empty, in

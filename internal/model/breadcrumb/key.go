@@ -71,7 +71,7 @@ func (key *Key) DecryptToken(token []byte) model.HostKey {
 	}
 	block := key.blocks.Get().(*[tokenBytes]byte)
 	defer key.blocks.Put(block)
-	if _, err := hex.Decode(block[:], token); err != nil {
+	if !decodeID((*[8]byte)(block[:]), token[:16]) || !decodeID((*[8]byte)(block[8:]), token[16:]) {
 		return 0
 	}
 	if key.cipher.Decrypt(block[:], block[:]); binary.BigEndian.Uint64(block[8:]) != 0 {

@@ -53,3 +53,21 @@ func FuzzRecords(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkParseVisit parses the start, the call and the end of a linked visit.
+func BenchmarkParseVisit(b *testing.B) {
+	key := breadcrumb.NewKey("cluster")
+	encoder := NewEncoder(key)
+	visit := model.Event{TraceID: model.TraceID{1}, Kind: model.EventVisitStart, VisitID: 3, Visit: model.Visit{CallID: 7, Caller: 9, ParentSpanID: [8]byte{2}}}
+	encoder.AddEvent(&visit)
+	encoder.AddEvent(&model.Event{TraceID: visit.TraceID, Kind: model.EventCall, Call: model.Call{ID: 5, SpanID: [8]byte{4}}})
+	visit.Kind = model.EventVisitEnd
+	encoder.AddEvent(&visit)
+	marker := Marker{records: encoder.records}
+	for b.Loop() {
+		for range marker.RecordsBeforeSpans(key) {
+		}
+		for range marker.RecordsAfterSpans(key) {
+		}
+	}
+}

@@ -5,14 +5,13 @@ package counted
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/hex"
 	"fmt"
 	"iter"
 	"math"
 	"strconv"
-	"strings"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -50,7 +49,7 @@ func FindMarker(request []byte) (marker Marker, found bool, err error) {
 		}
 	}
 	fields := fieldReader{rest: header}
-	isSupported := string(fields.readText()) == "H" && fields.readNumber(32) == formatVersion
+	isSupported := fields.skipText("H") && fields.readNumber(32) == formatVersion
 	if marker.ProcessID, marker.Sequence = fields.readID(), fields.readNumber(64); !isSupported || fields.isMalformed {
 		return Marker{}, false, fmt.Errorf("attribute %s starts with %.60q, expected \"H %d PROCESS SEQUENCE\"", recordsKey, header, formatVersion)
 	}
@@ -83,34 +82,51 @@ type Record struct {
 
 // RecordsBeforeSpans iterates over all records but the ends of visits. key verifies the breadcrumbs.
 func (marker Marker) RecordsBeforeSpans(key *breadcrumb.Key) iter.Seq[Record] {
-	return func(yield func(Record) bool) { marker.yieldRecords("SCL", key, yield) }
+	return func(yield func(Record) bool) { marker.yieldRecords(false, key, yield) }
 }
 
 // RecordsAfterSpans iterates over the ends of visits. They are stored after the request's spans, so that no pin sees a
 // count without its spans.
 func (marker Marker) RecordsAfterSpans(key *breadcrumb.Key) iter.Seq[Record] {
-	return func(yield func(Record) bool) { marker.yieldRecords("E", key, yield) }
+	return func(yield func(Record) bool) { marker.yieldRecords(true, key, yield) }
 }
 
-func (marker Marker) yieldRecords(types string, key *breadcrumb.Key, yield func(Record) bool) {
-	for line := range bytes.SplitSeq(marker.records, []byte("\n")) {
-		if len(line) >= 2 && line[1] == ' ' && bytes.ContainsAny(line[:1], types) && !yield(ParseRecord(line, key)) {
+func (marker Marker) yieldRecords(selectsEnds bool, key *breadcrumb.Key, yield func(Record) bool) {
+	var record Record
+	for line := range bytes.Lines(marker.records) {
+		if line = bytes.TrimSuffix(line, []byte("\n")); !isRecord(line) || (line[0] == 'E') != selectsEnds {
+			continue
+		}
+		if record.Parse(line, key); !yield(record) {
 			return
 		}
 	}
 }
 
+func isRecord(line []byte) bool {
+	return len(line) >= 2 && line[1] == ' ' && (line[0] == 'S' || line[0] == 'E' || line[0] == 'C' || line[0] == 'L')
+}
+
 // ParseRecord parses a line S, E, C or L that has no newline. Any other line is malformed.
 func ParseRecord(line []byte, key *breadcrumb.Key) (record Record) {
-	if len(line) < 2 || line[1] != ' ' || strings.IndexByte("SECL", line[0]) < 0 {
-		return Record{}
+	record.Parse(line, key)
+	return record
+}
+
+// Parse is ParseRecord in place. Copying a structure right after its fields were written stalls the processor.
+func (record *Record) Parse(line []byte, key *breadcrumb.Key) {
+	*record = Record{}
+	if !isRecord(line) {
+		return
 	}
 	fields, event := fieldReader{rest: line[2:]}, &record.Event
 	if line[0] == 'L' {
-		return Record{LossAge: fields.readMilliseconds(model.UnlimitedAge)}
+		record.LossAge = fields.readMilliseconds(model.UnlimitedAge)
+		return
 	}
-	if fields.readHexadecimal(event.TraceID[:]); fields.isMalformed {
-		return Record{}
+	if fields.readTraceID(&event.TraceID); fields.isMalformed {
+		*record = Record{}
+		return
 	}
 	if line[0] == 'C' {
 		fields.readCall(event)
@@ -120,18 +136,15 @@ func ParseRecord(line []byte, key *breadcrumb.Key) (record Record) {
 	if fields.isMalformed {
 		*event = model.Event{TraceID: event.TraceID}
 	}
-	return record
 }
 
 // ParseTraceID returns the trace ID of a line S, E or C, and any value for another line.
 func ParseTraceID(line []byte) (id model.TraceID) {
-	if len(line) >= 2+2*len(id) {
-		_, _ = hex.Decode(id[:], line[2:2+2*len(id)])
-	}
+	(&fieldReader{rest: line[min(2, len(line)):]}).readTraceID(&id)
 	return id
 }
 
-// fieldReader splits one line.
+// fieldReader splits one line. Once isMalformed is set, its results have no meaning.
 type fieldReader struct {
 	rest        []byte
 	isMalformed bool
@@ -139,25 +152,28 @@ type fieldReader struct {
 
 func (r *fieldReader) readCall(event *model.Event) {
 	event.Kind, event.Call.ID = model.EventCall, model.CallID(r.readID())
-	if r.readHexadecimal(event.Call.SpanID[:]); otlp.SpanKind(r.readNumber(8)) != otlp.SpanKindClient {
+	binary.BigEndian.PutUint64(event.Call.SpanID[:], r.readID())
+	if otlp.SpanKind(r.readNumber(8)) != otlp.SpanKindClient {
 		event.Call.Flags = model.CallMessage
 	}
 }
 
 func (r *fieldReader) readVisit(event *model.Event, isEnd bool, key *breadcrumb.Key) {
 	event.Kind, event.VisitID = model.EventVisitStart, r.readID()
-	parent, kind := r.readText(), otlp.SpanKind(r.readNumber(8))
+	var parentSpanID [8]byte
+	switch {
+	case r.skipText(parentRoot):
+		event.Visit.Flags = model.VisitRoot
+	case r.skipText(parentLocal):
+		event.Visit.Flags = model.VisitContinuation
+	default:
+		binary.BigEndian.PutUint64(parentSpanID[:], r.readID())
+	}
+	kind := otlp.SpanKind(r.readNumber(8))
 	if isEnd {
 		event.Kind, event.SpanCount, event.CallCount = model.EventVisitEnd, uint32(r.readNumber(32)), uint32(r.readNumber(32))
 	}
-	switch string(parent) {
-	case parentRoot:
-		event.Visit.Flags = model.VisitRoot
-	case parentLocal:
-		event.Visit.Flags = model.VisitContinuation
-	default:
-		var parentSpanID [8]byte
-		r.decodeHexadecimal(parentSpanID[:], parent)
+	if hasRemoteParent := event.Visit.Flags == 0; hasRemoteParent {
 		event.Visit = key.ReadVisit(parentSpanID, r.rest)
 	}
 	if kind == otlp.SpanKindConsumer {
@@ -165,13 +181,27 @@ func (r *fieldReader) readVisit(event *model.Event, isEnd bool, key *breadcrumb.
 	}
 }
 
-func (r *fieldReader) readText() (text []byte) {
-	text, r.rest, _ = bytes.Cut(r.rest, []byte(" "))
-	return text
+// skipField consumes the next field and its space, if the field has length bytes.
+func (r *fieldReader) skipField(length int) bool {
+	if len(r.rest) < length || len(r.rest) > length && r.rest[length] != ' ' {
+		return false
+	}
+	r.rest = r.rest[min(length+1, len(r.rest)):]
+	return true
+}
+
+// skipText consumes the next field if it equals text.
+func (r *fieldReader) skipText(text string) bool {
+	return len(r.rest) >= len(text) && r.rest[0] == text[0] && string(r.rest[:len(text)]) == text && r.skipField(len(text))
 }
 
 func (r *fieldReader) readNumber(bitCount int) uint64 {
-	number, err := strconv.ParseUint(string(r.readText()), 10, bitCount)
+	if digit := r.rest; len(digit) > 0 && digit[0]-'0' <= 9 && r.skipField(1) {
+		return uint64(digit[0] - '0')
+	}
+	var digits []byte
+	digits, r.rest, _ = bytes.Cut(r.rest, []byte(" "))
+	number, err := strconv.ParseUint(string(digits), 10, bitCount)
 	r.isMalformed = r.isMalformed || err != nil
 	return number
 }
@@ -180,19 +210,27 @@ func (r *fieldReader) readMilliseconds(limit time.Duration) time.Duration {
 	return time.Duration(min(r.readNumber(64), uint64(limit.Milliseconds()))) * time.Millisecond
 }
 
+// readID reads 16 hexadecimal digits, which must not all be zero.
 func (r *fieldReader) readID() uint64 {
-	var id [8]byte
-	r.readHexadecimal(id[:])
-	return binary.BigEndian.Uint64(id[:])
+	digits := r.rest
+	if !r.skipField(16) {
+		r.isMalformed = true
+		return 0
+	}
+	id, isValid := codec.ParseHex64((*[16]byte)(digits))
+	r.isMalformed = r.isMalformed || !isValid || id == 0
+	return id
 }
 
-func (r *fieldReader) readHexadecimal(id []byte) { r.decodeHexadecimal(id, r.readText()) }
-
-// decodeHexadecimal fills id, which must not become zero.
-func (r *fieldReader) decodeHexadecimal(id, digits []byte) {
-	if len(digits) != 2*len(id) || len(bytes.TrimLeft(digits, "0")) == 0 {
+func (r *fieldReader) readTraceID(id *model.TraceID) {
+	digits := r.rest
+	if !r.skipField(32) {
 		r.isMalformed = true
-	} else if _, err := hex.Decode(id, digits); err != nil {
-		r.isMalformed = true
+		return
 	}
+	high, isHighValid := codec.ParseHex64((*[16]byte)(digits))
+	low, isLowValid := codec.ParseHex64((*[16]byte)(digits[16:]))
+	r.isMalformed = r.isMalformed || !isHighValid || !isLowValid || high|low == 0
+	binary.BigEndian.PutUint64(id[:], high)
+	binary.BigEndian.PutUint64(id[8:], low)
 }
