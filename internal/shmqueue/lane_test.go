@@ -136,3 +136,11 @@ func TestExitAbortsThousandsOfOpenVisitsAndNoEndedOne(t *testing.T) {
 	}
 	require.Greater(t, len(aborted), len(expected)*98/100, "only a full bucket forgets a visit")
 }
+
+func TestFullBacklogDropsSpansBeforeBreadcrumbs(t *testing.T) {
+	agent := startSmallAgent(t)
+	p := startProducer(t, agent, 16<<10)
+	p.writeVisits(70)
+	require.NotZero(t, p.GetDroppedCount())
+	testutil.WaitUntil(t, "every end arrives", func() bool { return len(agent.Drain().FilterEvents(model.EventVisitEnd)) == 70 })
+}

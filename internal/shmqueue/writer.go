@@ -22,6 +22,9 @@ const maxUndrainedBytes = 1 << 20
 // cache lines, which the agent's core read last. See journal/go-library.md.
 const prefetchDistanceBytes = 2 << 10
 
+// Spans leave one part in eventReserveDivisor of the backlog to calls and ends. Those are small, and name the other hosts of a trace.
+const eventReserveDivisor = 8
+
 // Scope is a registered instrumentation scope.
 type Scope struct {
 	offset uint16
@@ -154,7 +157,11 @@ func (w *writer) handleFullSubqueueLocked(subqueue *subqueueWriter, id model.Tra
 	if isStart && w.writeToLaneLocked(prefix) {
 		return
 	}
-	if w.backlogBytes.Load()+int64(len(prefix)+len(body)) > w.maxBacklogBytes {
+	limitBytes := w.maxBacklogBytes
+	if event == nil {
+		limitBytes -= limitBytes / eventReserveDivisor
+	}
+	if w.backlogBytes.Load()+int64(len(prefix)+len(body)) > limitBytes {
 		w.dropRecordLocked(subqueue, id, event)
 		return
 	}
