@@ -12,7 +12,7 @@ import (
 
 func TestRefusalOfALargeTraceNamesIt(t *testing.T) {
 	node, id := &Node{config: Config{Budget: budget.New(64 << 10)}}, model.TraceID{1} // The heap alone exceeds that.
-	ctx, cancel := context.WithCancel(t.Context()) // Ends the wait for memory.
+	ctx, cancel := context.WithCancel(t.Context())                                    // Ends the wait for memory.
 	cancel()
 	for _, byteCount := range []int64{20 << 10, 1 << 30} { // At once, and in parts.
 		_, err := node.visitLargeTrace(ctx, 0, id, byteCount, nil)
