@@ -61,7 +61,7 @@ func newAdminCommand() *cobra.Command {
 			return s.confirmResult(s.client.DecommissionHost(ctx, s.arguments[0]), "The host is decommissioned.")
 		}),
 		newForceRecoveryCommand(),
-		newBackupCommand(), newRestoreCommand(), newPurgeCommand(),
+		newBackupCommand(), newVerifyBackupCommand(), newRestoreCommand(), newPurgeCommand(),
 	)
 }
 

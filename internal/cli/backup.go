@@ -71,6 +71,23 @@ func newBackupCommand() (command *cobra.Command) {
 	return extendTimeout(command)
 }
 
+func newVerifyBackupCommand() (command *cobra.Command) {
+	command = newClientCommand("verify-backup DIRECTORY", "Check every checksum of a backup; needs no cluster", func(ctx context.Context, s *session) error {
+		var progress backup.Progress
+		stop := printByteProgress(ctx, command.ErrOrStderr(), &progress)
+		result, err := backup.Verify(ctx, s.arguments[0], &progress)
+		if stop(); err != nil {
+			return err
+		}
+		return s.printResult(result, func() error {
+			_, err := fmt.Fprintf(s.output, "All checksums are valid in the backup from %s: %d files with %s.\n",
+				result.TakenAt.Format(time.RFC3339), result.Files, formatByteCount(result.TotalBytes))
+			return err
+		})
+	})
+	return extendTimeout(command)
+}
+
 func newRestoreCommand() (command *cobra.Command) {
 	var isDryRun bool
 	command = newClientCommand("restore DIRECTORY", "Add the traces of a backup to a running cluster", func(ctx context.Context, s *session) error {

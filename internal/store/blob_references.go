@@ -29,9 +29,10 @@ func (s *Shard) findBlobReferences(ctx context.Context, blob *catalog.Blob) (ref
 	defer cancel()
 	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		references = blobReferences{unreferenced: blob.Extents}
-		for _, pack := range slices.Backward(state.ListPacks()) {
+		for index := min(state.CountSealedBefore(blob.EndPosition-1), state.CountPacks()-1); index >= 0; index-- {
+			pack := state.GetPack(index)
 			if !mayReferToBlob(pack, blob) {
-				continue
+				break
 			}
 			payloads, err := s.listPackPayloads(ctx, state, pack, blob.ID)
 			if err != nil {

@@ -35,6 +35,10 @@ type capacity struct {
 	disk         diskState
 	voterDiskLow atomic.Bool // disk.isLow of another voter.
 	overSizeCap  atomic.Bool
+
+	// Only checkVoterDisks uses these.
+	polledPosition   int64 // The catalog's end at the last poll.
+	skippedPollCount int
 }
 
 // HasCapacity reports whether the leader may accept triggers: the back end is usable, no reachable voter is low on disk
@@ -88,12 +92,25 @@ func (s *Shard) checkLocalDisk() error {
 	return err
 }
 
+// checkVoterDisks polls less often while the shard is idle, because these requests were most of an idle shard's cost.
 func (s *Shard) checkVoterDisks() error {
+	const maxSkippedPollCount = 9
+	if !s.group.IsLeading() {
+		s.capacity.voterDiskLow.Store(false)
+		s.capacity.skippedPollCount = maxSkippedPollCount
+		return nil
+	}
+	position := s.getCatalog().EndPosition
+	isIdle := position == s.capacity.polledPosition && !s.capacity.voterDiskLow.Load()
+	if isIdle && s.capacity.skippedPollCount < maxSkippedPollCount {
+		s.capacity.skippedPollCount++
+		return nil
+	}
+	s.capacity.polledPosition = position
+	s.capacity.skippedPollCount = 0
 	anyLow := false
-	if s.group.IsLeading() {
-		for replica, isLow := range peer.QueryAll[bool](s.ctx, peer.PollTimeout, s.peers, s.peers.ListPeers(), "/disk-low", struct{}{}) {
-			anyLow = anyLow || isLow && replica.Voter
-		}
+	for replica, isLow := range peer.QueryAll[bool](s.ctx, peer.PollTimeout, s.peers, s.peers.ListPeers(), "/disk-low", struct{}{}) {
+		anyLow = anyLow || isLow && replica.Voter
 	}
 	s.capacity.voterDiskLow.Store(anyLow)
 	return nil

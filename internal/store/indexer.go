@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"os"
 	"sync/atomic"
@@ -37,8 +36,8 @@ type indexer struct {
 
 	// Only the goroutine uses the fields below.
 	damagedTables []catalog.PackID
-	// erasedBytes holds the size of each Pack.Erased that is known to be applied to the pack's table.
-	erasedBytes map[catalog.PackID]int64
+	// unerasedTables lists the packs whose table may have rows of Pack.Erased.
+	unerasedTables catalog.Worklist
 }
 
 // readIndexed calls read with the current catalog, and repeats it until the index covers that catalog. See also WithFailover.
@@ -139,7 +138,7 @@ func (s *Shard) advanceIndex() error {
 // scheduleRowErasure precedes each write of a pack's table, whose rows may come from a copy that is not erased yet.
 func (s *Shard) scheduleRowErasure(pack catalog.Pack) {
 	if len(pack.Erased) > 0 {
-		delete(s.indexer.erasedBytes, pack.ID)
+		s.indexer.unerasedTables.Add(pack.ID)
 		s.purger.tableRewriteCount.Store(0)
 	}
 }
@@ -149,17 +148,17 @@ func (s *Shard) eraseRows(state *catalog.Catalog) error {
 	if s.purger.tableRewriteCount.Load() == state.RewriteCount {
 		return nil
 	}
-	maps.DeleteFunc(s.indexer.erasedBytes, func(id catalog.PackID, _ int64) bool { return state.IsGarbage(id) })
 	startTime := time.Now()
-	for _, pack := range state.Sealed {
-		if pack.Erased.CountBytes() != s.indexer.erasedBytes[pack.ID] {
+	for _, id := range s.indexer.unerasedTables.Update(state) {
+		if pack, _ := state.FindPack(id); len(pack.Erased) > 0 {
+			if time.Since(startTime) > maxIndexerRoundTime {
+				return nil
+			}
 			if err := s.index.EraseRows(pack); err != nil {
 				return err
 			}
-			if s.indexer.erasedBytes[pack.ID] = pack.Erased.CountBytes(); time.Since(startTime) > maxIndexerRoundTime {
-				return nil
-			}
 		}
+		s.indexer.unerasedTables.Remove(id)
 	}
 	s.purger.tableRewriteCount.Store(state.RewriteCount)
 	return nil

@@ -119,13 +119,7 @@ func (s *Shard) waitInTerm(ctx context.Context, term uint64, condition func() bo
 
 func (s *Shard) updateGauges() {
 	state, gauges := s.getCatalog(), s.node.metrics
-	var lostBytes, full int64
-	for _, pack := range state.ListPacks() {
-		lostBytes += pack.GetLostExtents().CountBytes()
-	}
-	for index := range state.ClosedBlobs {
-		lostBytes += state.ClosedBlobs[index].Lost.CountBytes()
-	}
+	var full int64
 	if !s.HasCapacity() {
 		full = 1
 	}
@@ -133,7 +127,7 @@ func (s *Shard) updateGauges() {
 	gauges.degradedBytes.WithLabelValues(s.label).Set(float64(s.blobs.CountDegradedBytes()))
 	gauges.unreadableBytes.WithLabelValues(s.label).Set(float64(s.blobs.CountUnreadableBytes()))
 	gauges.missingBytes.WithLabelValues(s.label).Set(float64(s.backend.CountMissingBytes(state) + s.countBucketDamage(state)))
-	gauges.lostBytes.WithLabelValues(s.label).Set(float64(lostBytes))
+	gauges.lostBytes.WithLabelValues(s.label).Set(float64(state.CountLostBytes()))
 	gauges.full.WithLabelValues(s.label).Set(float64(full))
 	if s.node.config.RetainUnexported {
 		gauges.unexportedBytes.WithLabelValues(s.label).Set(float64(state.EndPosition - max(state.ExportPosition, state.StartPosition)))

@@ -9,6 +9,7 @@ type metrics struct {
 	writeSeconds                                             prometheus.Histogram
 	writtenBytes, writeFailures, repairedBytes, corruptBytes prometheus.Counter
 	stripeBytes, repeatedStripes, degradedReads              prometheus.Counter
+	listedFragments                                          prometheus.Counter
 	writableNodes                                            prometheus.Gauge
 	// These have the label "shard".
 	storedBytes, missingBytes, degradedBytes, unreadableBytes, lostBytes, unexportedBytes, full *prometheus.GaugeVec
@@ -35,6 +36,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		stripeBytes:     newCounter("erasure_coded_bytes_total", "The part of the written bytes that is erasure-coded, without parity."),
 		repeatedStripes: newCounter("repeated_stripes_total", "Writes of span data that were abandoned because a node was slow or failed."),
 		degradedReads:   newCounter("degraded_reads_total", "Attempts to reconstruct the span data of a revision from parity."),
+		listedFragments: newCounter("listed_fragments_total", "Fragment files that the audits of this node's leaders have looked at."),
 		degradedBytes:   newShardGauge("degraded_bytes", "Bytes of fragments that are unreachable, damaged or yet to be added, on the shard's leader."),
 		unreadableBytes: newShardGauge("unreadable_bytes", "Bytes of span data with too few reachable and intact fragments, on the shard's leader."),
 		storedBytes:     newShardGauge("stored_bytes", "Bytes of the shard's traces, without redundancy."),

@@ -130,6 +130,7 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 	node.holders = erasure.NewCluster(erasure.ClusterOptions{
 		LocalName: node.name, Network: node.network, IsDiskLow: node.disk.isLow.Load, Logger: node.logger,
 		GetTopology: coordinator.GetStorageTopology, MinParity: node.config.Parity, MinSlowDelay: node.minSlowDelay, MemoryLimitBytes: node.config.MemoryLimitBytes,
+		FullBlobBytes: min(defaultPackBytes, node.config.getMaxBlobBytes()),
 		Disk: &fragment.Disk{
 			Directory: directory, ScrubReader: node.scrubReader, HasSpace: node.disk.hasSpace, Logger: node.logger, CorruptBytes: node.metrics.corruptBytes,
 			ReserveSpace: func(byteCount int64) (func(), error) {
@@ -167,7 +168,17 @@ func (node *Node) CheckReady(replicaErr error) error {
 	if node.bucket != nil {
 		return cmp.Or(node.checkAccess(), replicaErr, node.CheckLocation(), node.CheckIndexes())
 	}
-	return cmp.Or(node.holders.CheckRemoved(), replicaErr, node.CheckIndexes(), node.holders.CheckReady())
+	if err := node.holders.CheckRemoved(); err != nil {
+		return err
+	}
+	err := cmp.Or(replicaErr, node.CheckIndexes(), node.holders.CheckReady())
+	if err == nil {
+		return nil
+	}
+	if progress := node.describeRefill(); progress != "" {
+		return fmt.Errorf("%s; %w", progress, err)
+	}
+	return err
 }
 
 // Close stops the work of Start and waits for it. All shards must be closed.

@@ -99,8 +99,8 @@ func (s *Shard) limitExpiryForExport(startPosition int64) int64 {
 	// An index that is being rebuilt must not stop the expiry, which may be what removes the damage.
 	_ = s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		var ids []model.TraceID
-		packs := state.ListPacks()
-		for _, pack := range packs[max(len(packs)-2, 0):] {
+		for index := max(state.CountPacks()-2, 0); index < state.CountPacks(); index++ {
+			pack := state.GetPack(index)
 			if pack.GetEndPosition() <= state.ExportPosition {
 				continue
 			}

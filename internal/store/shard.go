@@ -107,7 +107,7 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 	s.peers.ListRunningNodes = node.holders.ListRunningNodes
 	s.allocator.logID, s.allocator.packBytes = s.logID, node.packBytes
 	s.purger.demand = wait.NewSignal()
-	s.indexer.demand, s.indexer.erasedBytes = wait.NewSignal(), make(map[catalog.PackID]int64)
+	s.indexer.demand = wait.NewSignal()
 	var err error
 	if s.index, err = index.Open(filepath.Join(directory, "index"), s.logger); err != nil {
 		return nil, fmt.Errorf("open store of shard %d: %w", shard, err)
@@ -170,6 +170,7 @@ func (s *Shard) openBlobs() *erasure.Shard {
 		ListPayloads: s.listBlobPayloads, VerifiedListPath: filepath.Join(s.directory, "fragments-verified"),
 		BlobBytes: min(node.packBytes, node.config.getMaxBlobBytes()), ScrubInterval: node.config.ScrubInterval, RepairDelay: node.config.RepairDelay,
 		RepairedBytes: node.metrics.repairedBytes, RepeatedStripes: node.metrics.repeatedStripes, DegradedReads: node.metrics.degradedReads,
+		ListedFiles: node.metrics.listedFragments,
 	})
 }
 

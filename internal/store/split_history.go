@@ -78,17 +78,10 @@ func (s *Shard) serveCheckedPack(context.Context, struct{}) (catalog.PackID, err
 // limitExpiryForSplitHistories lowers startPosition to the first pack of a term before term whose check was not attempted.
 func (s *Shard) limitExpiryForSplitHistories(state *catalog.Catalog, term uint64, startPosition int64) int64 {
 	_, attemptedPack := s.historyChecker.getPacks()
-	if unchecked := listPacksAfter(state, attemptedPack); len(unchecked) > 0 && unchecked[0].ID.Term < term {
+	if unchecked := state.ListPacksAfter(attemptedPack); len(unchecked) > 0 && unchecked[0].ID.Term < term {
 		return min(startPosition, unchecked[0].Position)
 	}
 	return startPosition
-}
-
-func listPacksAfter(state *catalog.Catalog, id catalog.PackID) []catalog.Pack {
-	if state.LatestID.Compare(id) <= 0 {
-		return nil
-	}
-	return slices.DeleteFunc(state.ListPacks(), func(pack catalog.Pack) bool { return pack.ID.Compare(id) <= 0 })
 }
 
 // mergeSplitHistories continues the check on a leader. A follower learns its progress, so that a new leader does not repeat it.
@@ -117,10 +110,10 @@ func (s *Shard) mergeSplitHistories() (err error) {
 func (s *Shard) checkNextPacks(term uint64) error {
 	checker, state, startTime := &s.historyChecker, s.getCatalog(), time.Now()
 	checkedPack, attemptedPack := checker.getPacks()
-	packs := listPacksAfter(state, attemptedPack)
-	isContiguous := len(listPacksAfter(state, checkedPack)) == len(packs)
+	packs := state.ListPacksAfter(attemptedPack)
+	isContiguous := len(state.ListPacksAfter(checkedPack)) == len(packs)
 	if !isContiguous && (len(packs) == 0 || packs[0].ID.Term >= term) && !startTime.Before(checker.nextRepetitionAt) {
-		packs, isContiguous = listPacksAfter(state, checkedPack), true
+		packs, isContiguous = state.ListPacksAfter(checkedPack), true
 	}
 	for _, pack := range packs {
 		if pack.ID.Term > term || time.Since(startTime) > s.node.maintenanceInterval {

@@ -75,7 +75,9 @@ func TestBackupUnderLoadIsRestoredIntoAnotherCluster(t *testing.T) {
 	require.Len(t, page.Traces, 1)
 
 	damagedPath := listFilesContaining(string(stored[0].id[:]), backupFiles)[0]
+	require.Contains(t, requireAdminSuccess(t, admin, "verify-backup", directory), "All checksums are valid")
 	require.NoError(t, os.Truncate(damagedPath, 0))
+	requireAdminError(t, admin, damagedPath, "verify-backup", directory)
 	requireAdminError(t, admin, damagedPath, "restore", directory, "--dry-run")
 }
 

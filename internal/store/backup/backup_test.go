@@ -3,7 +3,10 @@ package backup
 import (
 	"context"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,4 +86,29 @@ func TestBackupKeepsTracesThatTheClusterLost(t *testing.T) {
 		require.ErrorContains(t, createBackup(t, directory, recovered), "has lost")
 	}
 	requirePackCount(t, directory, 3)
+}
+
+func TestBackupReadsNoOldFileUntilVerificationFindsItDamaged(t *testing.T) {
+	directory, source := t.TempDir(), &fakeSource{endPack: 3}
+	require.NoError(t, createBackup(t, directory, source))
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.segments"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[1])
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(paths[1], content, 0o600))
+	require.NoError(t, os.Chtimes(paths[1], time.Time{}, time.Now().Add(-time.Hour))) // As after a fault of the disk.
+
+	source.requestCount = 0
+	require.NoError(t, createBackup(t, directory, source))
+	require.Zero(t, source.requestCount, "the backup has read an old file")
+	_, err = Verify(t.Context(), directory, new(Progress))
+	require.ErrorContains(t, err, paths[1])
+	require.NoError(t, createBackup(t, directory, source))
+	require.Equal(t, tracesPerPack, source.requestCount)
+	var progress Progress
+	result, err := Verify(t.Context(), directory, &progress)
+	require.NoError(t, err)
+	require.Equal(t, 3, result.Files)
+	require.Equal(t, result.TotalBytes, progress.DoneBytes.Load())
 }

@@ -39,7 +39,7 @@ type CreateResult struct {
 }
 
 // Create makes directory hold exactly the traces that the cluster stores now. It copies only what the directory lacks,
-// and removes what has expired or was deleted.
+// and removes what has expired or was deleted. Of the existing files it reads only those modified since the last run.
 func Create(ctx context.Context, source Source, directory string, progress *Progress) (CreateResult, error) {
 	if err := durable.CreateDirectory(directory); err != nil {
 		return CreateResult{}, err
@@ -58,6 +58,10 @@ func Create(ctx context.Context, source Source, directory string, progress *Prog
 	if err != nil {
 		return CreateResult{}, err
 	}
+	manifestStatus, err := os.Stat(filepath.Join(directory, manifestName))
+	if err != nil {
+		return CreateResult{}, err
+	}
 	next := manifest{FormatVersion: formatVersion, ClusterID: listing.ClusterID, TakenAt: takenAt, Shards: make([][]file, len(listing.Shards))}
 	var copiedBytes atomic.Int64
 	for _, shard := range listing.Shards {
@@ -68,7 +72,7 @@ func Create(ctx context.Context, source Source, directory string, progress *Prog
 	copies, copyCtx := errgroup.WithContext(ctx)
 	copies.SetLimit(shardConcurrency)
 	for index, shard := range listing.Shards {
-		copier := shardCopier{source, index, getShardDirectory(directory, index), progress, &copiedBytes}
+		copier := shardCopier{source, index, getShardDirectory(directory, index), progress, &copiedBytes, manifestStatus.ModTime()}
 		copies.Go(func() (err error) {
 			next.Shards[index], err = copier.copyPacks(copyCtx, shard.Packs, previous.Shards[index])
 			return err
@@ -165,15 +169,22 @@ type shardCopier struct {
 	directory   string
 	progress    *Progress
 	copiedBytes *atomic.Int64
+	listedAt    time.Time // The modification time of the previous manifest.
+}
+
+// reusableFile is a file that exists.
+type reusableFile struct {
+	file
+	isUnchanged bool // The previous manifest lists it, and is newer.
 }
 
 // listReusable returns, by pack, the files of the previous backup that kept their size, and those of interrupted ones.
 // The latter have a LossVersion of zero, because their names do not record it.
-func (c *shardCopier) listReusable(previous []file) (map[string][]file, error) {
+func (c *shardCopier) listReusable(previous []file) (map[string][]reusableFile, error) {
 	if err := durable.CreateDirectory(c.directory); err != nil {
 		return nil, err
 	}
-	listedFiles, filesByPack := make(map[string]file), make(map[string][]file)
+	listedFiles, filesByPack := make(map[string]file), make(map[string][]reusableFile)
 	for _, listed := range previous {
 		listedFiles[listed.getName()] = listed
 	}
@@ -183,15 +194,15 @@ func (c *shardCopier) listReusable(previous []file) (map[string][]file, error) {
 		status, err := entry.Info()
 		if listed, isListed := listedFiles[entry.Name()]; isValid && err == nil && (!isListed || listed.Bytes == status.Size()) {
 			found.Bytes, found.LossVersion = status.Size(), listed.LossVersion
-			filesByPack[found.Pack] = append(filesByPack[found.Pack], found)
+			filesByPack[found.Pack] = append(filesByPack[found.Pack], reusableFile{found, isListed && status.ModTime().Before(c.listedAt)})
 		}
 	}
 	return filesByPack, err
 }
 
-// isIntact verifies every checksum of a file.
-func (c *shardCopier) isIntact(ctx context.Context, found file) bool {
-	return errors.Join(readFile(filepath.Join(c.directory, found.getName()), found.Bytes, func(int64, []byte, []segment.Page) error { return ctx.Err() })) == nil
+// isIntact verifies every checksum of a file that is not unchanged.
+func (c *shardCopier) isIntact(ctx context.Context, found reusableFile) bool {
+	return found.isUnchanged || errors.Join(readFile(filepath.Join(c.directory, found.getName()), found.Bytes, func(int64, []byte, []segment.Page) error { return ctx.Err() })) == nil
 }
 
 func (c *shardCopier) copyPacks(ctx context.Context, packs []client.BackupPack, previous []file) (files []file, err error) {

@@ -111,6 +111,14 @@ func readManifest(directory string) (m manifest, err error) {
 	return m, nil
 }
 
+func readFinishedManifest(directory string) (manifest, error) {
+	m, err := readManifest(directory)
+	if err == nil && m.TakenAt.IsZero() {
+		err = fmt.Errorf("the first backup to %s has not finished: repeat it", directory)
+	}
+	return m, err
+}
+
 // retryRequest repeats an idempotent request that a failover or a restart may have interrupted.
 func retryRequest(ctx context.Context, send func() error) error {
 	for attempt := 1; ; attempt++ {

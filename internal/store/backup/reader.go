@@ -71,7 +71,7 @@ func (r *shardReader) getPath(fileIndex int) string {
 func (r *shardReader) countPages(ctx context.Context) (damage, err error) {
 	for index := 0; index < len(r.files) && err == nil; index++ {
 		var fileDamage error
-		fileDamage, err = readFile(r.getPath(index), r.files[index].Bytes, func(_ int64, data []byte, pages []segment.Page) error {
+		fileDamage, err = verifyFile(r.getPath(index), r.files[index].Bytes, func(data []byte, pages []segment.Page) error {
 			for rank := range pages {
 				r.unreadPageCounts[pages[rank].Header.TraceID.Hash()]++
 			}
@@ -79,9 +79,6 @@ func (r *shardReader) countPages(ctx context.Context) (damage, err error) {
 			r.progress.DoneBytes.Add(int64(len(data) / 2))
 			return ctx.Err()
 		})
-		if status, statErr := os.Stat(r.getPath(index)); fileDamage == nil && statErr == nil && status.Size() > r.files[index].Bytes {
-			fileDamage = fmt.Errorf("%s has %d bytes, but %s lists %d", r.getPath(index), status.Size(), manifestName, r.files[index].Bytes)
-		}
 		if fileDamage != nil {
 			damage, r.firstDamagedIndex, r.lastDamagedIndex = errors.Join(damage, fileDamage), min(r.firstDamagedIndex, index), index
 		}

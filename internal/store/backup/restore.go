@@ -66,12 +66,9 @@ type restorer struct {
 
 // Restore adds the traces in directory to a cluster. It is idempotent. With a nil destination it only verifies the backup.
 func Restore(ctx context.Context, destination Destination, directory string, progress *Progress) (RestoreResult, error) {
-	listed, err := readManifest(directory)
+	listed, err := readFinishedManifest(directory)
 	if err != nil {
 		return RestoreResult{}, err
-	}
-	if listed.TakenAt.IsZero() {
-		return RestoreResult{}, fmt.Errorf("the first backup to %s has not finished: repeat it", directory)
 	}
 	r := restorer{destination: destination, progress: progress, requestSlots: semaphore.NewWeighted(shardConcurrency)}
 	r.result = RestoreResult{ClusterID: listed.ClusterID, TakenAt: listed.TakenAt, TotalBytes: listed.countBytes()}

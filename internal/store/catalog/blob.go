@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 )
@@ -51,6 +52,8 @@ type Blob struct {
 	Lost ExtentSet
 	// IsLossAccepted permits the next repair to give up what it cannot reconstruct.
 	IsLossAccepted bool
+	// IsVerified says that the rebuild which wrote this description has compared every fragment with the checksums of the payloads.
+	IsVerified bool
 	// EndPosition is the end of the last segment that refers to the blob. The blob expires with that segment.
 	EndPosition int64
 }
@@ -92,7 +95,7 @@ func EncodeBlobLoss(ids []BlobID) []byte {
 }
 
 func findBlobIndex(blobs []Blob, id BlobID) (int, bool) {
-	return slices.BinarySearchFunc(blobs, id, func(blob Blob, id BlobID) int { return blob.ID.Compare(id) })
+	return sort.Find(len(blobs), func(index int) int { return id.Compare(blobs[index].ID) })
 }
 
 // IsBlobClosed reports whether no further stripe of the blob can be committed.
@@ -112,6 +115,24 @@ func (c *Catalog) FindBlob(id BlobID) (Blob, bool) {
 
 // ListBlobs returns all blobs in the order of their IDs, in a new slice.
 func (c *Catalog) ListBlobs() []Blob { return slices.Concat(c.ClosedBlobs, c.OpenBlobs) }
+
+// CountBlobs includes the open blobs.
+func (c *Catalog) CountBlobs() int { return len(c.ClosedBlobs) + len(c.OpenBlobs) }
+
+// CountBlobsBefore returns the number of blobs with a lower ID.
+func (c *Catalog) CountBlobsBefore(id BlobID) int {
+	closedCount, _ := findBlobIndex(c.ClosedBlobs, id)
+	openCount, _ := findBlobIndex(c.OpenBlobs, id)
+	return closedCount + openCount
+}
+
+// GetBlob returns the element of ListBlobs with this index.
+func (c *Catalog) GetBlob(index int) Blob {
+	if index < len(c.ClosedBlobs) {
+		return c.ClosedBlobs[index]
+	}
+	return c.OpenBlobs[index-len(c.ClosedBlobs)]
+}
 
 // IsFragmentGarbage reports whether neither this state nor any later one refers to a fragment file.
 func (c *Catalog) IsFragmentGarbage(id BlobID, index int, version Version) bool {
@@ -178,10 +199,10 @@ func (c *Catalog) expireBlobs() {
 	}
 }
 
-func (c *Catalog) replaceBlobs(reader *codec.Reader) {
+func (c *Catalog) replaceBlobs(reader *codec.Reader, version byte) {
 	c.ClosedBlobs = slices.Clone(c.ClosedBlobs)
 	for reader.HasMore() {
-		blob := readBlob(reader)
+		blob := readBlob(reader, version)
 		if index, found := findBlobIndex(c.ClosedBlobs, blob.ID); found && c.ClosedBlobs[index].Generation+1 == blob.Generation {
 			c.addBlobLoss(&c.ClosedBlobs[index], -1)
 			c.addBlobLoss(&blob, 1)
@@ -225,14 +246,18 @@ func readLayout(reader *codec.Reader) Layout {
 func appendBlob(dst []byte, blob Blob) []byte {
 	dst = binary.AppendUvarint(appendLayout(appendPackID(dst, blob.ID), blob.Layout), uint64(blob.Generation))
 	dst = codec.AppendBool(appendExtentSet(appendExtentSet(dst, blob.Extents), blob.Lost), blob.IsLossAccepted)
-	return appendIntegers(dst, blob.EndPosition)
+	return codec.AppendBool(appendIntegers(dst, blob.EndPosition), blob.IsVerified)
 }
 
-func readBlob(reader *codec.Reader) Blob {
-	return Blob{
+func readBlob(reader *codec.Reader, version byte) Blob {
+	blob := Blob{
 		ID: readPackID(reader), Layout: readLayout(reader), Generation: reader.ReadUvarint32(),
 		Extents: readExtentSet(reader), Lost: readExtentSet(reader), IsLossAccepted: reader.ReadBool(), EndPosition: readInteger(reader),
 	}
+	if version >= 4 {
+		blob.IsVerified = reader.ReadBool()
+	}
+	return blob
 }
 
 // AppendStripe appends the encoding of stripe.

@@ -143,6 +143,19 @@ func (c *Catalog) CountSealedBefore(position int64) int {
 	return sort.Search(len(c.Sealed), func(index int) bool { return c.Sealed[index].GetEndPosition() > position })
 }
 
+// ListPacksAfter returns the packs with a higher ID, in a new slice.
+func (c *Catalog) ListPacksAfter(id PackID) []Pack {
+	index, found := c.findSealedIndex(id)
+	if found {
+		index++
+	}
+	packs := slices.Clone(c.Sealed[index:])
+	if c.Open.Length > 0 && c.Open.ID.Compare(id) > 0 {
+		packs = append(packs, c.Open)
+	}
+	return packs
+}
+
 // FindPackAt returns the pack that contains position, for StartPosition <= position < EndPosition.
 func (c *Catalog) FindPackAt(position int64) (pack Pack, sealed bool) {
 	index := c.CountSealedBefore(position)
@@ -161,7 +174,7 @@ func (c *Catalog) FindPack(id PackID) (Pack, bool) {
 }
 
 func (c *Catalog) findSealedIndex(id PackID) (int, bool) {
-	return slices.BinarySearchFunc(c.Sealed, id, func(pack Pack, id PackID) int { return pack.ID.Compare(id) })
+	return sort.Find(len(c.Sealed), func(index int) int { return id.Compare(c.Sealed[index].ID) })
 }
 
 // IsFinal reports whether no further segment of the pack can be committed.

@@ -9,7 +9,7 @@ import (
 )
 
 // formatVersion is the first byte of every command and snapshot.
-const formatVersion = 3
+const formatVersion = 4
 
 // A command is the version, its kind, and uvarint arguments.
 const (
@@ -145,7 +145,7 @@ func (c *Catalog) Apply(command []byte) error {
 	case kindCloseBlobs:
 		next.closeBlobs(readPackID(&reader))
 	case kindReplaceBlob:
-		next.replaceBlobs(&reader)
+		next.replaceBlobs(&reader, version)
 	case kindDelete:
 		next.addTombstones(&reader)
 	case kindErase:

@@ -55,7 +55,7 @@ func Decode(snapshot []byte) (Catalog, error) {
 		c.sealOpenPack()
 	}
 	if version >= 2 {
-		c.readVersion2Fields(&reader)
+		c.readVersion2Fields(&reader, version)
 	}
 	if err := reader.Finish(); err != nil {
 		return Catalog{}, fmt.Errorf("decode catalog snapshot of %d bytes: %w", len(snapshot), err)
@@ -81,10 +81,10 @@ func (c *Catalog) readOpenPack(reader *codec.Reader, version byte) {
 	c.EndPosition = c.Open.GetEndPosition()
 }
 
-func (c *Catalog) readVersion2Fields(reader *codec.Reader) {
+func (c *Catalog) readVersion2Fields(reader *codec.Reader, version byte) {
 	const minBlobBytes, minTombstoneBytes = 15, 17
 	for range reader.ReadCount(minBlobBytes) {
-		c.OpenBlobs = append(c.OpenBlobs, readBlob(reader))
+		c.OpenBlobs = append(c.OpenBlobs, readBlob(reader, version))
 	}
 	c.closeBlobs(readPackID(reader))
 	c.RewriteCount = readInteger(reader)

@@ -74,9 +74,13 @@ func (s *Shard) eraseData(ctx context.Context, blob catalog.Blob, erased catalog
 	}
 	sources := blob
 	if blob.IsLossAccepted { // The rewrite gives up what its sources lack, and successors may hold the only copy.
-		sources = s.takeInventory(ctx).selectSources(blob)
+		sources = s.takeFullInventory(ctx).selectSources(blob)
 	}
-	return s.rebuildBlob(ctx, blob, sources, nodes, nil, erased)
+	rebuilt, err := s.rebuildBlob(ctx, blob, sources, nodes, nil, erased)
+	if err != nil {
+		return err
+	}
+	return s.commitBlobs(ctx, rebuilt)
 }
 
 // RemoveUncommitted deletes, on every node that answers, the bytes that the catalog does not refer to. It returns the
@@ -85,7 +89,7 @@ func (s *Shard) RemoveUncommitted(ctx context.Context) (silentNodes []string, er
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	clear(s.trimmed) // An abandoned write may have arrived after the trim.
-	taken := s.takeInventory(ctx)
+	taken := s.takeFullInventory(ctx)
 	return slices.DeleteFunc(slices.Clone(taken.ring), taken.hasAnswered), s.removeUncommitted(ctx, taken)
 }
 
@@ -95,7 +99,7 @@ func (s *Shard) AcceptDataLoss(ctx context.Context) (lostBytes int64, err error)
 	if err := s.CloseAllBlobs(ctx); err != nil {
 		return 0, err
 	}
-	taken := s.takeInventory(ctx)
+	taken := s.takeFullInventory(ctx)
 	var ids []catalog.BlobID
 	for _, blob := range taken.state.ClosedBlobs {
 		count, err := s.countLostBytes(ctx, taken, &blob)

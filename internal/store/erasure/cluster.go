@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	maxIdleStreamCount = 64
 	// maxConcurrentRebuilds bounds the memory of a node's repairs, each of which holds one blob.
 	maxConcurrentRebuilds = 2
+	// smallBlobsPerRebuild is how many small blobs share the memory of a full one. Their rebuilds mostly wait for round trips.
+	smallBlobsPerRebuild = 16
 	// minMemoryPerRebuild allows for the copies of a full blob, and for the fragments that other leaders send meanwhile.
 	minMemoryPerRebuild = 512 << 20
 	// A node that was slow or failed a write is avoided for a time that doubles while it keeps doing so.
@@ -48,6 +51,8 @@ type ClusterOptions struct {
 	MinSlowDelay time.Duration
 	// MemoryLimitBytes is that of the process, or zero.
 	MemoryLimitBytes int64
+	// FullBlobBytes is the size of the data in a full blob.
+	FullBlobBytes int64
 	// IsDiskLow reports whether this node should get no new blobs.
 	IsDiskLow func() bool
 	Logger    *slog.Logger
@@ -96,9 +101,20 @@ func NewCluster(options ClusterOptions) *Cluster {
 		rebuildCount = min(rebuildCount, max(1, options.MemoryLimitBytes/minMemoryPerRebuild))
 	}
 	return &Cluster{
-		ClusterOptions: options, incarnation: rand.Uint64(), rebuilds: semaphore.NewWeighted(rebuildCount),
+		ClusterOptions: options, incarnation: rand.Uint64(), rebuilds: semaphore.NewWeighted(rebuildCount * smallBlobsPerRebuild),
 		placement: &placement{}, nodes: make(map[string]*nodeState), shards: make(map[*Shard]bool), confirmedShards: make(map[int]bool),
 	}
+}
+
+func getDataBytes(blob *catalog.Blob) int64 { return blob.Extents.GetEnd() * int64(blob.DataCount) }
+
+// reserveRebuild waits until the node has the memory to hold the fragments of blob.
+func (c *Cluster) reserveRebuild(ctx context.Context, blob *catalog.Blob) (release func(), err error) {
+	weight := min(1+getDataBytes(blob)*smallBlobsPerRebuild/c.FullBlobBytes, smallBlobsPerRebuild)
+	if err := c.rebuilds.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	return func() { c.rebuilds.Release(weight) }, nil
 }
 
 // Close waits for the polls, whose context must have ended, and closes the idle connections.
@@ -228,10 +244,16 @@ func (c *Cluster) listUnresponsive(now time.Time) (names []string) {
 	return names
 }
 
-func (c *Cluster) getVersion() uint64 {
+func (c *Cluster) getAuditInputs(term uint64, repairDelay time.Duration) auditInputs {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.version
+	inputs := auditInputs{term: term, clusterVersion: c.version}
+	for _, node := range c.nodes {
+		if !node.isUp && time.Since(node.lastSeenAt) >= repairDelay {
+			inputs.overdueNodeCount++
+		}
+	}
+	return inputs
 }
 
 // ListRunningNodes returns the other nodes that answer, including former members.

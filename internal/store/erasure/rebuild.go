@@ -217,13 +217,14 @@ func (c *blobContent) encodeStripe(logID uint64, rebuilt *catalog.Blob, stripe c
 }
 
 // rebuildBlob moves a closed blob to nodes, once it has verified every payload in sources. It writes each fragment that kept does not name
-// or that has wrong bytes, and commits them. erased is in the offsets of Blob.GetDataExtent. If it is not empty, or the blob's loss is
+// or that has wrong bytes, and returns the description for commitBlobs. erased is in the offsets of Blob.GetDataExtent. If it is not empty, or the blob's loss is
 // accepted, kept must name none.
-func (s *Shard) rebuildBlob(ctx context.Context, blob, sources catalog.Blob, nodes, kept []string, erased catalog.ExtentSet) error {
-	if err := s.cluster.rebuilds.Acquire(ctx, 1); err != nil {
-		return err
+func (s *Shard) rebuildBlob(ctx context.Context, blob, sources catalog.Blob, nodes, kept []string, erased catalog.ExtentSet) (catalog.Blob, error) {
+	release, err := s.cluster.reserveRebuild(ctx, &blob)
+	if err != nil {
+		return blob, err
 	}
-	defer s.cluster.rebuilds.Release(1)
+	defer release()
 	rebuilt, version := blob, catalog.Version{Generation: blob.Generation + 1, Nonce: rand.Uint32()}
 	rebuilt.Generation, rebuilt.IsLossAccepted, rebuilt.Fragments = version.Generation, false, make([]catalog.Fragment, len(nodes))
 	var unverified fragmentSet
@@ -234,11 +235,11 @@ func (s *Shard) rebuildBlob(ctx context.Context, blob, sources catalog.Blob, nod
 	}
 	content, err := s.loadBlob(ctx, &sources, unverified)
 	if err != nil {
-		return err
+		return blob, err
 	}
 	lost := catalog.NewExtentSet(slices.Concat(content.absent, content.corrupt))
 	if len(lost) > 0 && (!blob.IsLossAccepted || content.failures != nil) {
-		return errors.Join(content.failures, fmt.Errorf(
+		return blob, errors.Join(content.failures, fmt.Errorf(
 			"too few reachable coordinators hold offset %d of blob %s: restore a fragment, or run `retrace admin force-recovery --accept-data-loss`",
 			lost[0].Start/int64(blob.DataCount), blob.ID))
 	}
@@ -250,7 +251,7 @@ func (s *Shard) rebuildBlob(ctx context.Context, blob, sources catalog.Blob, nod
 		}
 	}
 	if err := content.encodeFiles(s.LogID, &rebuilt, erased); err != nil {
-		return fmt.Errorf("rebuild blob %s: %w", blob.ID, err)
+		return blob, fmt.Errorf("rebuild blob %s: %w", blob.ID, err)
 	}
 	var writes errgroup.Group
 	for index, target := range rebuilt.Fragments {
@@ -260,18 +261,27 @@ func (s *Shard) rebuildBlob(ctx context.Context, blob, sources catalog.Blob, nod
 	}
 	if err := writes.Wait(); err != nil {
 		if !slices.Equal(sources.Fragments, blob.Fragments) {
-			return err // A new generation could make sources garbage.
+			return blob, err // A new generation could make sources garbage.
 		}
-		return errors.Join(err, s.advanceGeneration(ctx, blob))
+		return blob, errors.Join(err, s.advanceGeneration(ctx, blob))
 	}
-	if err := s.Propose(ctx, catalog.EncodeReplaceBlob(rebuilt)); err != nil {
+	rebuilt.IsVerified = content.failures == nil || !hasRebuiltFragment(&blob) // Otherwise a kept fragment may not have been compared.
+	return rebuilt, nil
+}
+
+// commitBlobs replaces the descriptions of blobs with one command.
+func (s *Shard) commitBlobs(ctx context.Context, blobs ...catalog.Blob) error {
+	if len(blobs) == 0 {
+		return nil
+	}
+	if err := s.Propose(ctx, catalog.EncodeReplaceBlob(blobs...)); err != nil {
 		return err
 	}
-	if current, found := s.GetCatalog().FindBlob(blob.ID); found && !slices.Equal(current.Fragments, rebuilt.Fragments) {
-		return fmt.Errorf("blob %s changed during its rebuild", blob.ID)
-	}
-	if content.failures == nil || !hasRebuiltFragment(&blob) { // Otherwise a kept fragment may not have been compared.
-		s.verifier.markVerified(&rebuilt)
+	state := s.GetCatalog()
+	for _, blob := range blobs {
+		if current, found := state.FindBlob(blob.ID); found && !slices.Equal(current.Fragments, blob.Fragments) {
+			return fmt.Errorf("blob %s changed during its rebuild", blob.ID)
+		}
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ type Options struct {
 	RepairDelay time.Duration
 	// RepairedBytes counts rebuilt files, RepeatedStripes abandoned writes, and DegradedReads reconstructed payloads.
 	RepairedBytes, RepeatedStripes, DegradedReads prometheus.Counter
+	// ListedFiles counts the fragments that inventories have listed.
+	ListedFiles prometheus.Counter
 }
 
 // Shard is one replica's access to the blobs of one shard. It is safe for concurrent use.
@@ -48,8 +50,7 @@ type Shard struct {
 	suspects  sync.Map // Has the catalog.BlobID of each blob in which a read found invalid bytes.
 	// verifiedIncarnations maps the name of a node to the incarnation in which all its fragments were intact.
 	verifiedIncarnations sync.Map
-	degradedBytes        atomic.Int64
-	unreadableBytes      atomic.Int64
+	auditSummary         atomic.Pointer[auditSummary] // Nil on a follower.
 	verifier             verifier
 
 	// maintenanceMutex serializes audits and rebuilds, and guards the fields after it.
@@ -59,7 +60,7 @@ type Shard struct {
 
 	// Only Scrub uses these.
 	scrubSchedule  *scrub.Schedule
-	verifiedInputs auditInputs // Of the last verifyRebuiltBlobs that left no blob unverified.
+	verifiedInputs verifierInputs // Of the last verifyRebuiltBlobs that left no blob unverified.
 }
 
 // OpenShard sends no request.

@@ -35,6 +35,8 @@ type nodeStatus struct {
 	CanUseReserve bool
 	// ConfirmedShards lists the shards whose leader, on this node, has found all fragments of the sender intact.
 	ConfirmedShards []int
+	// Backlog holds the sender's fragments that the leaders on this node have yet to rebuild.
+	Backlog Backlog
 }
 
 // NewHandler serves fragment.PathPrefix.
@@ -53,6 +55,7 @@ func (c *Cluster) serveStatus(_ context.Context, request statusRequest) (nodeSta
 	}
 	status := nodeStatus{Incarnation: c.incarnation, DamageCount: c.Disk.GetDamageCount(), IsDiskLow: c.IsDiskLow(), CanUseReserve: c.Disk.HasSpace()}
 	for shard := range c.shards {
+		status.Backlog.add(shard.getAuditSummary().backlogs[request.Name])
 		if shard.confirmsFragments(request.Name, request.Incarnation) {
 			status.ConfirmedShards = append(status.ConfirmedShards, shard.Number)
 		}
@@ -150,4 +153,14 @@ func (c *Cluster) CheckReady() error {
 		}
 	}
 	return nil
+}
+
+// GetBacklog returns the fragments of this node that the leaders have found missing or damaged, and have yet to rebuild.
+func (c *Cluster) GetBacklog() (total Backlog) {
+	for _, node := range c.getView().nodes {
+		if node.isUp {
+			total.add(node.status.Backlog)
+		}
+	}
+	return total
 }

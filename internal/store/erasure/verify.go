@@ -26,14 +26,22 @@ type verification struct {
 func (v verification) hasDamage() bool { return v.inconsistent != 0 || v.corruptBytes > 0 }
 
 // verifier holds what this replica has learned as a leader. Releases up to f6c4e16 could rebuild a fragment with wrong
-// bytes under valid piece checksums, and may lead again during an upgrade. So a leader verifies every rebuild that it has not
-// made or verified itself, without waiting for the scrub.
+// bytes under valid piece checksums. So a leader verifies every rebuilt blob that lacks catalog.Blob.IsVerified once, without
+// waiting for the scrub.
 type verifier struct {
 	mutex   sync.Mutex
 	results map[catalog.BlobID]verification
 	// verified holds the result of formatFragments for each blob that was found intact. Options.VerifiedListPath has a copy.
 	verified   map[string]bool
 	isModified bool
+	// reported lists the blobs whose result has changed since the last audit.
+	reported []catalog.BlobID
+}
+
+// verifierInputs holds the values whose change can give the verifier work.
+type verifierInputs struct {
+	term         uint64
+	rewriteCount int64
 }
 
 // formatFragments identifies the files of a blob.
@@ -92,7 +100,10 @@ func (v *verifier) findResult(blob *catalog.Blob) (verification, bool) {
 
 // awaitsFirstPass reports whether nothing is known yet about the rebuilt fragments of a blob.
 func (v *verifier) awaitsFirstPass(blob *catalog.Blob) bool {
-	if _, hasResult := v.findResult(blob); hasResult || !hasRebuiltFragment(blob) {
+	if blob.IsVerified || !hasRebuiltFragment(blob) {
+		return false
+	}
+	if _, hasResult := v.findResult(blob); hasResult {
 		return false
 	}
 	v.mutex.Lock()
@@ -100,13 +111,38 @@ func (v *verifier) awaitsFirstPass(blob *catalog.Blob) bool {
 	return !v.verified[formatFragments(blob)]
 }
 
-func (v *verifier) removeExpiredResults(state *catalog.Catalog) {
+func (v *verifier) removeResults(isExpired func(catalog.BlobID) bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	maps.DeleteFunc(v.results, func(id catalog.BlobID, _ verification) bool {
-		_, found := state.FindBlob(id)
-		return !found
-	})
+	maps.DeleteFunc(v.results, func(id catalog.BlobID, _ verification) bool { return isExpired(id) })
+}
+
+// recordResult keeps only damage, and reports whether some of it is new.
+func (v *verifier) recordResult(blob *catalog.Blob, result verification) (hasNewDamage bool) {
+	known, _ := v.findResult(blob)
+	hasNewDamage = result.inconsistent&^known.inconsistent != 0 || result.corruptBytes > known.corruptBytes
+	if !result.hasDamage() && hasRebuiltFragment(blob) && !blob.IsVerified {
+		v.markVerified(blob)
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if result.hasDamage() {
+		v.results[blob.ID] = result
+	} else {
+		delete(v.results, blob.ID)
+	}
+	if hasNewDamage {
+		v.reported = append(v.reported, blob.ID)
+	}
+	return hasNewDamage
+}
+
+func (v *verifier) takeReportedBlobs() []catalog.BlobID {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	reported := v.reported
+	v.reported = nil
+	return reported
 }
 
 func hasRebuiltFragment(blob *catalog.Blob) bool {
@@ -124,16 +160,9 @@ func (s *Shard) loadBlob(ctx context.Context, blob *catalog.Blob, unverified fra
 		return content, nil
 	}
 	result := verification{blob.Fragments, content.inconsistent, content.corrupt.CountBytes()}
-	if known, _ := s.verifier.findResult(blob); result.inconsistent&^known.inconsistent != 0 || result.corruptBytes > known.corruptBytes {
+	if s.verifier.recordResult(blob, result) {
 		s.cluster.Logger.Error("fragments do not match the checksums of their traces", "shard", s.Number, "blob", blob.ID, "unrecoverable_bytes", result.corruptBytes)
-		s.auditSchedule.latest = time.Time{}
 	}
-	if !result.hasDamage() && hasRebuiltFragment(blob) {
-		s.verifier.markVerified(blob)
-	}
-	s.verifier.mutex.Lock()
-	defer s.verifier.mutex.Unlock()
-	s.verifier.results[blob.ID] = result
 	return content, nil
 }
 
@@ -147,10 +176,11 @@ func (s *Shard) verifyBlob(ctx context.Context, id catalog.BlobID) error {
 	if !hasRebuiltFragment(&blob) || len(view.ring) == 0 || slices.ContainsFunc(blob.Fragments, isAwaited) || s.GetLeadingTerm() == 0 {
 		return nil
 	}
-	if err := s.cluster.rebuilds.Acquire(ctx, 1); err != nil {
+	release, err := s.cluster.reserveRebuild(ctx, &blob)
+	if err != nil {
 		return err
 	}
-	defer s.cluster.rebuilds.Release(1)
+	defer release()
 	content, err := s.loadBlob(ctx, &blob, 0)
 	if err != nil {
 		return err
@@ -163,7 +193,7 @@ func (s *Shard) verifyRebuiltBlobs(ctx context.Context) (firstFailure error) {
 	if s.GetLeadingTerm() == 0 {
 		return nil
 	}
-	if inputs := (auditInputs{term: s.GetLeadingTerm(), rewriteCount: s.GetCatalog().RewriteCount}); inputs != s.verifiedInputs {
+	if inputs := (verifierInputs{s.GetLeadingTerm(), s.GetCatalog().RewriteCount}); inputs != s.verifiedInputs {
 		blobs, startTime, isFinished := s.GetCatalog().ClosedBlobs, time.Now(), true
 		for _, index := range rand.Perm(len(blobs)) {
 			blob := &blobs[index]

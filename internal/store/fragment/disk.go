@@ -51,6 +51,7 @@ type Disk struct {
 	openFiles   durable.FileCache[Key]
 	damageCount atomic.Uint64
 	damaged     sync.Map // Has a Key for each file that failed a verification.
+	directories sync.Map // Log ID to its *shardDirectory.
 	latestPaths sync.Map // Log ID to the path of the file that an append created last.
 }
 
@@ -104,10 +105,7 @@ func (d *Disk) writeFile(key Key, durableBytes int64, write func(*os.File) error
 		if durableBytes > 0 {
 			return os.OpenFile(d.getPath(key), os.O_WRONLY, 0)
 		}
-		if err := os.MkdirAll(d.getLogDirectory(key.LogID), 0o700); err != nil {
-			return nil, err
-		}
-		return os.OpenFile(d.getPath(key), os.O_WRONLY|os.O_CREATE, 0o600)
+		return d.createFile(key)
 	}
 	err := d.openFiles.Write(key, openFile, func(file *os.File, size int64) error {
 		if size < durableBytes {
@@ -126,7 +124,36 @@ func (d *Disk) writeFile(key Key, durableBytes int64, write func(*os.File) error
 	if previous, _ := d.latestPaths.Swap(key.LogID, path); previous != nil && previous != path {
 		filesystem.DropCache(previous.(string))
 	}
-	return errors.Join(durable.SyncDirectory(filepath.Dir(path)), durable.SyncDirectory(d.Directory), durable.SyncDirectory(filepath.Dir(d.Directory)))
+	return d.syncDirectories(key.LogID)
+}
+
+// createFile also opens a file that exists.
+func (d *Disk) createFile(key Key) (*os.File, error) {
+	directory := d.getShardDirectory(key.LogID)
+	file, err := os.OpenFile(d.getPath(key), os.O_WRONLY|os.O_CREATE, 0o600)
+	if errors.Is(err, fs.ErrNotExist) {
+		directory.isDurable.Store(false)
+		if err := os.MkdirAll(d.getLogDirectory(key.LogID), 0o700); err != nil {
+			return nil, err
+		}
+		file, err = os.OpenFile(d.getPath(key), os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if err == nil {
+		directory.addKey(key)
+	}
+	return file, err
+}
+
+// syncDirectories makes the name of a new file durable.
+func (d *Disk) syncDirectories(logID uint64) error {
+	directory := d.getShardDirectory(logID)
+	if !directory.isDurable.Load() {
+		if err := errors.Join(durable.SyncDirectory(d.Directory), durable.SyncDirectory(filepath.Dir(d.Directory))); err != nil {
+			return err
+		}
+		directory.isDurable.Store(true)
+	}
+	return durable.SyncDirectory(d.getLogDirectory(logID))
 }
 
 // isDataLoss reports whether a read failed because the bytes are gone, and not for a lack of resources.
@@ -164,25 +191,14 @@ func (r *fileReader) close() {
 	}
 }
 
-func (d *Disk) listFiles(_ context.Context, logID uint64) (files []File, err error) {
-	entries, err := os.ReadDir(d.getLogDirectory(logID))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, entry := range entries {
-		key, isValid := parseFileName(logID, entry.Name())
-		if status, err := entry.Info(); err == nil && isValid {
-			_, isDamaged := d.damaged.Load(key)
-			files = append(files, File{key, status.Size(), isDamaged})
-		}
-	}
-	return files, err
-}
-
 func (d *Disk) deleteFiles(_ context.Context, keys []Key) (_ struct{}, err error) {
 	for _, key := range keys {
 		d.damaged.Delete(key)
-		err = errors.Join(err, os.RemoveAll(d.getPath(key)))
+		if removalErr := os.RemoveAll(d.getPath(key)); removalErr != nil {
+			err = errors.Join(err, removalErr)
+		} else {
+			d.getShardDirectory(key.LogID).removeKey(key)
+		}
 	}
 	return struct{}{}, err
 }

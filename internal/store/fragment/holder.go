@@ -129,9 +129,9 @@ func callOperation[Request, Response any](
 	return peerrpc.Call[Response](ctx, h.Network.Client(), h.Address, h.formatPath(operation), request)
 }
 
-// ListFiles returns the node's inventory for one shard.
-func (h *Holder) ListFiles(ctx context.Context, logID uint64) ([]File, error) {
-	return callOperation(ctx, h, "list", (*Disk).listFiles, logID)
+// ListFiles returns the selected files that the node has.
+func (h *Holder) ListFiles(ctx context.Context, selection Selection) ([]File, error) {
+	return callOperation(ctx, h, "list", (*Disk).listFiles, selection)
 }
 
 // DeleteFiles succeeds also for files that do not exist.

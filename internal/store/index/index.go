@@ -51,6 +51,10 @@ type Index struct {
 	damagedPosition atomic.Int64
 	reportedTables  sync.Map // Maps the catalog.PackID of each damaged table to the error of its read.
 
+	// Only the writer uses these. Every table file is in newTables, or belongs to a pack of tableState, unless that is nil.
+	tableState *catalog.Catalog
+	newTables  []catalog.PackID
+
 	// mutex guards runs, and the writer's changes to the fields after it.
 	mutex           sync.RWMutex
 	runs            []*run

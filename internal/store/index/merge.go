@@ -1,6 +1,7 @@
 package index
 
 import (
+	"container/heap"
 	"context"
 	"iter"
 	"slices"
@@ -85,19 +86,37 @@ func (x *Index) replaceRuns(inputs []*run, merged *run) []*run {
 	return replaced
 }
 
+// mergeCursor is the next entry of one input of a merge.
+type mergeCursor struct {
+	input *run
+	index int
+	hash  uint64
+}
+
+// cursorHeap implements heap.Interface. A rebuild merges thousands of runs at once.
+type cursorHeap []mergeCursor
+
+func (h cursorHeap) Len() int        { return len(h) }
+func (h cursorHeap) Swap(a, b int)   { h[a], h[b] = h[b], h[a] }
+func (h *cursorHeap) Push(value any) { *h = append(*h, value.(mergeCursor)) }
+
+func (h cursorHeap) Less(a, b int) bool {
+	return h[a].hash < h[b].hash || h[a].hash == h[b].hash && h[a].input.start < h[b].input.start
+}
+
+func (h *cursorHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}
+
 // mergeEntries yields the entries of inputs in order. Among equal hashes the oldest run comes first.
 func mergeEntries(ctx context.Context, inputs []*run, startPosition int64) iter.Seq2[entry, error] {
-	type cursor struct {
-		input *run
-		index int
-		hash  uint64
-	}
 	const entriesPerPause = 1 << 15
 	return func(yield func(entry, error) bool) {
-		var cursors []cursor
+		var cursors cursorHeap
 		for _, input := range inputs {
 			if input.entryCount > 0 {
-				cursors = append(cursors, cursor{input: input, hash: input.getHash(0)})
+				heap.Push(&cursors, mergeCursor{input: input, hash: input.getHash(0)})
 			}
 		}
 		resumedAt := time.Now()
@@ -109,21 +128,16 @@ func mergeEntries(ctx context.Context, inputs []*run, startPosition int64) iter.
 				}
 				resumedAt = time.Now()
 			}
-			lowest, lowestHash := 0, cursors[0].hash
-			for index := 1; index < len(cursors); index++ {
-				if hash := cursors[index].hash; hash < lowestHash {
-					lowest, lowestHash = index, hash
-				}
-			}
-			current := &cursors[lowest]
+			current := &cursors[0]
 			location := current.input.getLocation(current.index)
-			if location.Position >= startPosition && !yield(entry{lowestHash, location}, nil) {
+			if location.Position >= startPosition && !yield(entry{current.hash, location}, nil) {
 				return
 			}
 			if current.index++; current.index < current.input.entryCount {
 				current.hash = current.input.getHash(current.index)
+				heap.Fix(&cursors, 0)
 			} else {
-				cursors = slices.Delete(cursors, lowest, lowest+1)
+				heap.Pop(&cursors)
 			}
 		}
 	}

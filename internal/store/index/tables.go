@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -69,5 +70,39 @@ func (x *Index) WriteTable(id catalog.PackID, encoded []byte) error {
 		return fmt.Errorf("write table of pack %s: %w", id, err)
 	}
 	x.reportedTables.Delete(id)
+	if x.tableState != nil {
+		x.newTables = append(x.newTables, id)
+	}
 	return nil
+}
+
+// removeExpiredTables lists the directory only in its first call, for the packs that expired while the process was down.
+func (x *Index) removeExpiredTables(state *catalog.Catalog) (err error) {
+	var ids []catalog.PackID
+	if x.tableState == nil {
+		ids, err = x.listTables()
+	} else {
+		ids = append(state.ListPacksChangedSince(x.tableState), x.newTables...)
+	}
+	for _, id := range ids {
+		if state.IsGarbage(id) {
+			err = errors.Join(err, os.RemoveAll(x.GetTablePath(id)))
+		}
+	}
+	if err == nil {
+		x.tableState = state
+		x.newTables = nil
+	}
+	return err
+}
+
+func (x *Index) listTables() (ids []catalog.PackID, err error) {
+	files, err := os.ReadDir(x.directory)
+	for _, file := range files {
+		name, isTable := strings.CutSuffix(file.Name(), tableSuffix)
+		if id, parseErr := catalog.ParsePackID(name); isTable && parseErr == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
 }

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/table"
@@ -136,13 +135,7 @@ func (x *Index) RemoveExpired(state *catalog.Catalog) error {
 	if state.StartPosition <= x.removedPosition {
 		return nil
 	}
-	files, err := os.ReadDir(x.directory)
-	for _, file := range files {
-		name, isTable := strings.CutSuffix(file.Name(), tableSuffix)
-		if id, parseErr := catalog.ParsePackID(name); isTable && parseErr == nil && state.IsGarbage(id) {
-			err = errors.Join(err, os.Remove(x.GetTablePath(id)))
-		}
-	}
+	err := x.removeExpiredTables(state)
 	start := strconv.AppendInt(nil, state.StartPosition, 10)
 	if err := errors.Join(err, os.WriteFile(filepath.Join(x.directory, startFileName), start, 0o600)); err != nil {
 		return fmt.Errorf("remove index files below position %d: %w", state.StartPosition, err)

@@ -76,13 +76,29 @@ func Open(options Options, mux *http.ServeMux) (*Backend, error) {
 
 // CountMissingBytes returns the bytes of state that this replica neither holds nor is receiving.
 func (b *Backend) CountMissingBytes(state *catalog.Catalog) int64 {
-	var count int64
-	for _, pack := range state.ListPacks() {
-		for _, extent := range pack.GetExtents().Subtract(b.disk.getHeldOrIncoming(pack.ID)) {
-			count += extent.Length()
+	_, byteCount := b.CountMissingPacks(state)
+	return byteCount
+}
+
+// CountMissingPacks is CountMissingBytes, with the number of packs that those bytes belong to.
+func (b *Backend) CountMissingPacks(state *catalog.Catalog) (packCount int, byteCount int64) {
+	for _, pack := range b.listUnsettledPacks(state) {
+		if missingBytes := pack.GetExtents().Subtract(b.disk.getHeldOrIncoming(pack.ID)).CountBytes(); missingBytes > 0 {
+			packCount++
+			byteCount += missingBytes
 		}
 	}
-	return count
+	return packCount, byteCount
+}
+
+// listUnsettledPacks returns the packs of state that may need work, in commit order.
+func (b *Backend) listUnsettledPacks(state *catalog.Catalog) (packs []catalog.Pack) {
+	for _, id := range b.disk.listUnsettled(state) {
+		if pack, found := state.FindPack(id); found {
+			packs = append(packs, pack)
+		}
+	}
+	return packs
 }
 
 // Maintain performs one round of garbage collection, verification and repair. Calls must not overlap.

@@ -42,6 +42,8 @@ type disk struct {
 
 	mutex sync.Mutex
 	packs map[catalog.PackID]packState
+	// unsettled lists every pack for which isSettled may be false. Maintenance looks at no other.
+	unsettled catalog.Worklist
 }
 
 func openDisk(directory string, logID uint64) (*disk, error) {
@@ -62,6 +64,7 @@ func openDisk(directory string, logID uint64) (*disk, error) {
 			if err := d.recoverFile(id, isPack); err != nil {
 				return nil, fmt.Errorf("recover pack %s: %w", id, err)
 			}
+			d.unsettled.Add(id)
 		}
 	}
 	return d, nil
@@ -112,6 +115,27 @@ func (d *disk) updateState(id catalog.PackID, update func(*packState)) {
 	state := d.packs[id]
 	update(&state)
 	d.packs[id] = state
+	d.unsettled.Add(id)
+}
+
+// listUnsettled returns, in commit order, the packs that may need work in state. They include some that state lacks.
+func (d *disk) listUnsettled(state *catalog.Catalog) []catalog.PackID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.unsettled.Peek(state)
+}
+
+// isSettled reports whether the local copy of a sealed pack needs no work.
+func (local *packState) isSettled(pack catalog.Pack) bool {
+	hasAllSegments := len(pack.GetExtents().Subtract(local.held)) == 0
+	hasCorrectMarker := local.complete == local.canBeComplete(pack) && !(local.complete && local.held.GetEnd() > pack.Length)
+	isErased := len(pack.Erased) == 0 || local.erasedBytes == pack.Erased.CountBytes()
+	return hasAllSegments && hasCorrectMarker && isErased && !local.suspect && len(local.incoming) == 0
+}
+
+// canBeComplete is false for a pack with a lost segment, unless this replica has it nevertheless.
+func (local *packState) canBeComplete(pack catalog.Pack) bool {
+	return len(catalog.ExtentSet{{End: pack.Length}}.Subtract(pack.Removed).Subtract(local.held)) == 0
 }
 
 // listPacks returns the packs for which include is true, in commit order.
@@ -247,24 +271,42 @@ func (d *disk) unmarkComplete(id catalog.PackID) error {
 
 // reconcile deletes the packs that state rules out, and updates the completeness markers of sealed packs.
 func (d *disk) reconcile(state *catalog.Catalog) error {
+	d.mutex.Lock()
+	ids := d.unsettled.Update(state)
+	d.mutex.Unlock()
 	var err error
-	for _, id := range d.listPacks(func(id catalog.PackID, _ packState) bool { return state.IsGarbage(id) }) {
-		d.mutex.Lock()
-		delete(d.packs, id)
-		d.mutex.Unlock()
-		err = errors.Join(err, os.RemoveAll(d.getPath(id, completeSuffix)), os.RemoveAll(d.getPath(id, packSuffix)))
-	}
-	for _, pack := range state.Sealed {
-		local := d.getState(pack.ID)
-		required := catalog.ExtentSet{{End: pack.Length}}.Subtract(pack.Removed)
-		hasUncommitted := len(local.held.Subtract(catalog.ExtentSet{{End: pack.Length}})) > 0 // A write can end after markComplete.
-		switch holdsAll := len(required.Subtract(local.held)) == 0; {
-		case holdsAll && (!local.complete || hasUncommitted):
-			err = errors.Join(err, d.markComplete(pack))
-		case !holdsAll && local.complete: // The file was truncated, possibly within a segment.
-			d.markSuspect(pack.ID)
-			err = errors.Join(err, d.unmarkComplete(pack.ID))
+	for _, id := range ids {
+		if pack, found := state.FindPack(id); found && id != state.Open.ID {
+			err = errors.Join(err, d.reconcileSealedPack(pack))
+		} else if state.IsGarbage(id) {
+			err = errors.Join(err, d.removePack(id))
 		}
+	}
+	return err
+}
+
+func (d *disk) removePack(id catalog.PackID) error {
+	d.mutex.Lock()
+	delete(d.packs, id)
+	d.unsettled.Remove(id)
+	d.mutex.Unlock()
+	return errors.Join(os.RemoveAll(d.getPath(id, completeSuffix)), os.RemoveAll(d.getPath(id, packSuffix)))
+}
+
+func (d *disk) reconcileSealedPack(pack catalog.Pack) (err error) {
+	local := d.getState(pack.ID)
+	hasUncommitted := local.held.GetEnd() > pack.Length // A write can end after markComplete.
+	switch holdsAll := local.canBeComplete(pack); {
+	case holdsAll && (!local.complete || hasUncommitted):
+		err = d.markComplete(pack)
+	case !holdsAll && local.complete: // The file was truncated, possibly within a segment.
+		d.markSuspect(pack.ID)
+		err = d.unmarkComplete(pack.ID)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if local = d.packs[pack.ID]; local.isSettled(pack) {
+		d.unsettled.Remove(pack.ID)
 	}
 	return err
 }

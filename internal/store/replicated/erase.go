@@ -19,7 +19,7 @@ import (
 // repaired waits. Calls must not overlap with each other or with Maintain.
 func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, _ bool) (isFinished bool, failures error) {
 	isFinished, startTime := true, time.Now()
-	for _, pack := range state.Sealed {
+	for _, pack := range b.listUnsettledPacks(state) {
 		erasedBytes := pack.Erased.CountBytes()
 		if erasedBytes == 0 || b.disk.getState(pack.ID).erasedBytes == erasedBytes {
 			continue

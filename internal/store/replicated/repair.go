@@ -16,19 +16,21 @@ import (
 )
 
 const (
-	maxRepairedPacksPerRound = 256
+	maxPacksPerQuery = 256
 	// maxRepairRoundTime keeps a long repair from delaying garbage collection.
 	maxRepairRoundTime = 10 * time.Second
 )
 
 // scrubPacks verifies the packs on which a read failed, and one further pack if it is due.
 func (b *Backend) scrubPacks(ctx context.Context, state *catalog.Catalog) {
-	packs := state.ListPacks()
-	if index, isDue := b.scrubSchedule.SelectFile(time.Now(), len(packs)); isDue {
-		b.disk.markSuspect(packs[index].ID)
+	if index, isDue := b.scrubSchedule.SelectFile(time.Now(), state.CountPacks()); isDue {
+		b.disk.markSuspect(state.GetPack(index).ID)
 	}
 	limitRate := func(file io.ReaderAt) io.ReaderAt { return b.ScrubReader.LimitRate(ctx, file) }
-	for _, id := range b.disk.listPacks(func(_ catalog.PackID, local packState) bool { return local.suspect }) {
+	for _, id := range b.disk.listUnsettled(state) {
+		if !b.disk.getState(id).suspect {
+			continue
+		}
 		pack, _ := state.FindPack(id)
 		damaged, err := b.disk.verifyPack(id, pack.Removed, limitRate)
 		if err != nil {
@@ -72,7 +74,7 @@ func (b *Backend) serveExtents(_ context.Context, ids []catalog.PackID) (heldExt
 }
 
 func (b *Backend) listIncompletePacks(state *catalog.Catalog) []catalog.Pack {
-	return slices.DeleteFunc(state.ListPacks(), func(pack catalog.Pack) bool { return len(b.getMissingExtents(pack)) == 0 })
+	return slices.DeleteFunc(b.listUnsettledPacks(state), func(pack catalog.Pack) bool { return len(b.getMissingExtents(pack)) == 0 })
 }
 
 // querySources returns what each peer that answers holds of packs.
@@ -93,13 +95,18 @@ func (b *Backend) querySources(ctx context.Context, peers []peer.Replica, packs 
 // is not mounted cannot be told from an empty one.
 func (b *Backend) repair(ctx context.Context, state *catalog.Catalog) error {
 	var failures error
-	// A batch without a source must not hide the packs after it.
-	for packs := range slices.Chunk(b.listIncompletePacks(state), maxRepairedPacksPerRound) {
+	startTime := time.Now()
+	for packs := range slices.Chunk(b.listIncompletePacks(state), maxPacksPerQuery) {
 		peers := b.Peers.ListPeers()
 		sources := b.querySources(ctx, peers, packs)
 		unavailable := b.listUnavailable(packs, sources)
-		if failures = errors.Join(failures, b.fetchPacks(ctx, packs, sources)); len(unavailable) == 0 {
-			break
+		fetchErr := b.fetchPacks(ctx, packs, sources)
+		failures = errors.Join(failures, fetchErr)
+		if len(unavailable) == 0 { // Otherwise the round continues, so that a batch without a source hides no pack after it.
+			if fetchErr != nil || time.Since(startTime) > maxRepairRoundTime {
+				break
+			}
+			continue
 		}
 		advice := "restore a copy, or run `retrace admin force-recovery --accept-data-loss`"
 		if len(sources) < len(peers) {
@@ -116,7 +123,7 @@ func (b *Backend) repair(ctx context.Context, state *catalog.Catalog) error {
 // FindLosses returns the segments of state that no replica holds. It fails if a replica that may hold one is silent.
 func (b *Backend) FindLosses(ctx context.Context, state *catalog.Catalog) (losses []catalog.Loss, err error) {
 	peers := b.Peers.ListPeers()
-	for packs := range slices.Chunk(b.listIncompletePacks(state), maxRepairedPacksPerRound) {
+	for packs := range slices.Chunk(b.listIncompletePacks(state), maxPacksPerQuery) {
 		sources := b.querySources(ctx, peers, packs)
 		unavailable := b.listUnavailable(packs, sources)
 		for _, replica := range peers {

@@ -52,6 +52,8 @@ type Backend struct {
 	sweptState catalog.Catalog
 	// erasedBytes holds the size of each Pack.Erased that is known to be applied to the objects.
 	erasedBytes map[catalog.PackID]int64
+	// unerasedPacks lists the packs that differ from erasedBytes, or have a recheck.
+	unerasedPacks catalog.Worklist
 	// rechecks holds the schedule of the inspections for an upload with bytes from before the last erasure of a pack.
 	rechecks map[catalog.PackID]recheckSchedule
 	// hasStaleVersions says that such an upload was replaced, so that a versioned bucket still holds it.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -19,16 +18,26 @@ import (
 // ErasePages applies Pack.Erased to the objects, if leading is set, and reports whether none is left. Calls must not
 // overlap with each other or with Maintain.
 func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, leading bool) (isFinished bool, failures error) {
-	if b.isRecheckDue.Swap(false) {
-		clear(b.erasedBytes)
+	if b.isRecheckDue.Swap(false) || !leading {
+		b.forgetErasures()
 	}
-	maps.DeleteFunc(b.erasedBytes, func(id catalog.PackID, _ int64) bool { return !leading || state.IsGarbage(id) })
-	maps.DeleteFunc(b.rechecks, func(id catalog.PackID, _ recheckSchedule) bool { return !leading || state.IsGarbage(id) })
-	for _, pack := range state.Sealed {
+	if !leading {
+		clear(b.rechecks)
+		state = new(catalog.Catalog)
+	}
+	for _, id := range b.unerasedPacks.Update(state) {
+		pack, found := state.FindPack(id)
+		if !found {
+			delete(b.erasedBytes, id)
+			delete(b.rechecks, id)
+		}
 		erasedBytes := pack.Erased.CountBytes()
-		schedule, startTime := b.rechecks[pack.ID], time.Now()
-		isChanged := erasedBytes != b.erasedBytes[pack.ID]
-		if !leading || !isChanged && !schedule.isDue(startTime) {
+		schedule, startTime := b.rechecks[id], time.Now()
+		isChanged := erasedBytes != b.erasedBytes[id]
+		if !isChanged && schedule.delay == 0 {
+			b.unerasedPacks.Remove(id)
+		}
+		if !isChanged && !schedule.isDue(startTime) {
 			continue
 		}
 		isRewritten, err := b.erasePack(ctx, pack)
@@ -47,6 +56,12 @@ func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, leadin
 	}
 	isSwept := !leading || b.sweptState.LatestID == state.LatestID // The sweep deletes the uncommitted copies.
 	return failures == nil && isSwept && !b.isRecheckDue.Load(), failures
+}
+
+// forgetErasures makes ErasePages inspect every erased page again.
+func (b *Backend) forgetErasures() {
+	clear(b.erasedBytes)
+	b.unerasedPacks = catalog.Worklist{}
 }
 
 // RequestRecheck makes the next ErasePages inspect every erased page again, because a former leader may have uploaded an older copy.

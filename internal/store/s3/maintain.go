@@ -38,7 +38,7 @@ func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, leading 
 	defer cancel()
 	if time.Since(b.sweptAt) > fullSweepInterval {
 		b.sweptAt, b.sweptState = time.Now(), catalog.Catalog{}
-		clear(b.erasedBytes)
+		b.forgetErasures()
 	}
 	var err error
 	if state.StartPosition > b.sweptState.StartPosition {
