@@ -8,13 +8,16 @@
 package replicated
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
@@ -30,7 +33,7 @@ type Options struct {
 	Peers     *peer.Client
 	// HasSpace reports whether the disk can take segments without endangering the Raft log.
 	HasSpace func() bool
-	// MaxBufferBytes is the size above which a repair uses a temporary file in place of memory. Zero means no limit.
+	// MaxBufferBytes is the memory of a repair. A larger range passes through a temporary file. Zero selects a default.
 	MaxBufferBytes int64
 	// ScrubInterval is the longest time in which every pack is verified once.
 	ScrubInterval time.Duration
@@ -45,6 +48,8 @@ type Backend struct {
 	Options
 	disk         *disk
 	rejectionLog rate.Sometimes
+	repairMemory *semaphore.Weighted // Of MaxBufferBytes.
+	largeBacklog atomic.Pointer[backlog]
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -63,7 +68,9 @@ func Open(options Options, mux *http.ServeMux) (*Backend, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backend{Options: options, disk: local, targets: make(map[string]*target)}
+	const defaultBufferBytes = 64 << 20
+	options.MaxBufferBytes = cmp.Or(options.MaxBufferBytes, defaultBufferBytes)
+	b := &Backend{Options: options, disk: local, repairMemory: semaphore.NewWeighted(options.MaxBufferBytes), targets: make(map[string]*target)}
 	b.ctx, b.cancel = context.WithCancel(context.Background())
 	b.reportCorruptionAtStart()
 	b.rejectionLog.Interval = 10 * time.Second
@@ -80,13 +87,29 @@ func (b *Backend) CountMissingBytes(state *catalog.Catalog) int64 {
 	return byteCount
 }
 
-// CountMissingPacks is CountMissingBytes, with the number of packs that those bytes belong to.
+// backlog is a result of CountMissingPacks.
+type backlog struct {
+	packCount int
+	byteCount int64
+	expiresAt time.Time
+}
+
+// CountMissingPacks is CountMissingBytes, with the number of packs that those bytes belong to. The count takes time in proportion
+// to the result, so during a refill it is repeated only after a pause. A result of zero is always current.
 func (b *Backend) CountMissingPacks(state *catalog.Catalog) (packCount int, byteCount int64) {
+	const pauseFactor, maxPause = 200, 2 * time.Second
+	startTime := time.Now()
+	if cached := b.largeBacklog.Load(); cached != nil && startTime.Before(cached.expiresAt) {
+		return cached.packCount, cached.byteCount
+	}
 	for _, pack := range b.listUnsettledPacks(state) {
 		if missingBytes := pack.GetExtents().Subtract(b.disk.getHeldOrIncoming(pack.ID)).CountBytes(); missingBytes > 0 {
 			packCount++
 			byteCount += missingBytes
 		}
+	}
+	if packCount > maxPacksPerQuery {
+		b.largeBacklog.Store(&backlog{packCount, byteCount, startTime.Add(min(pauseFactor*time.Since(startTime), maxPause))})
 	}
 	return packCount, byteCount
 }

@@ -128,7 +128,8 @@ func (d *disk) listUnsettled(state *catalog.Catalog) []catalog.PackID {
 // isSettled reports whether the local copy of a sealed pack needs no work.
 func (local *packState) isSettled(pack catalog.Pack) bool {
 	hasAllSegments := len(pack.GetExtents().Subtract(local.held)) == 0
-	hasCorrectMarker := local.complete == local.canBeComplete(pack) && !(local.complete && local.held.GetEnd() > pack.Length)
+	needsTruncation := local.complete && local.held.GetEnd() > pack.Length
+	hasCorrectMarker := local.complete == local.canBeComplete(pack) && !needsTruncation
 	isErased := len(pack.Erased) == 0 || local.erasedBytes == pack.Erased.CountBytes()
 	return hasAllSegments && hasCorrectMarker && isErased && !local.suspect && len(local.incoming) == 0
 }

@@ -8,15 +8,20 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
 	maxPacksPerQuery = 256
+	// maxConcurrentFetches overlaps the round trips and fsyncs of small packs.
+	maxConcurrentFetches = 8
 	// maxRepairRoundTime keeps a long repair from delaying garbage collection.
 	maxRepairRoundTime = 10 * time.Second
 )
@@ -150,25 +155,34 @@ func (b *Backend) listUnavailable(packs []catalog.Pack, sources map[peer.Replica
 	return unavailable
 }
 
-// fetchPacks spreads the packs over the sources by the random order of map iteration.
+// fetchPacks returns the first failure. It does not ask a source again that has failed.
 func (b *Backend) fetchPacks(ctx context.Context, packs []catalog.Pack, sources map[peer.Replica]heldExtents) error {
-	var buffer []byte
-	var failures error
+	var failedSources sync.Map
+	var fetches errgroup.Group
+	fetches.SetLimit(maxConcurrentFetches)
 	startTime := time.Now()
 	for _, pack := range packs {
 		if !b.HasSpace() {
-			return errors.Join(failures, errDiskFull)
+			return errors.Join(fetches.Wait(), errDiskFull)
 		}
-		for source, held := range sources {
-			for _, extent := range b.getMissingExtents(pack).Intersect(held[pack.ID.String()]) {
-				if time.Since(startTime) > maxRepairRoundTime {
-					return failures
-				}
-				if err := b.fetchExtent(ctx, source, pack.ID, extent, &buffer); err != nil {
-					failures = errors.Join(failures, fmt.Errorf("repair pack %s: %w", pack.ID, err))
-					delete(sources, source)
-					break
-				}
+		if time.Since(startTime) > maxRepairRoundTime {
+			break
+		}
+		fetches.Go(func() error { return b.fetchPack(ctx, pack, sources, &failedSources) })
+	}
+	return fetches.Wait()
+}
+
+// fetchPack spreads the packs over the sources by the random order of map iteration.
+func (b *Backend) fetchPack(ctx context.Context, pack catalog.Pack, sources map[peer.Replica]heldExtents, failedSources *sync.Map) (failures error) {
+	for source, held := range sources {
+		for _, extent := range b.getMissingExtents(pack).Intersect(held[pack.ID.String()]) {
+			if _, hasFailed := failedSources.Load(source); hasFailed {
+				break
+			}
+			if err := b.fetchExtent(ctx, source, pack.ID, extent); err != nil {
+				failures = errors.Join(failures, fmt.Errorf("repair pack %s: %w", pack.ID, err))
+				failedSources.Store(source, true)
 			}
 		}
 	}
@@ -176,17 +190,23 @@ func (b *Backend) fetchPacks(ctx context.Context, packs []catalog.Pack, sources 
 }
 
 // fetchExtent stores those segments of extent that are valid on source.
-func (b *Backend) fetchExtent(ctx context.Context, source peer.Replica, id catalog.PackID, extent catalog.Extent, buffer *[]byte) error {
+func (b *Backend) fetchExtent(ctx context.Context, source peer.Replica, id catalog.PackID, extent catalog.Extent) error {
+	weight := min(extent.Length(), b.MaxBufferBytes)
+	if err := b.repairMemory.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer b.repairMemory.Release(weight)
 	ctx, cancel := context.WithTimeout(ctx, peer.GetTransferTimeout(extent.Length()))
 	defer cancel()
-	if b.MaxBufferBytes > 0 && extent.Length() > b.MaxBufferBytes {
+	if extent.Length() > b.MaxBufferBytes {
 		return b.fetchLargeExtent(ctx, source, id, extent)
 	}
-	data, err := b.Peers.Fetch(ctx, source, formatRangePath(id, extent), *buffer)
+	buffer := bufferpool.Bytes.Get(int(extent.Length()))
+	defer bufferpool.Bytes.Put(buffer)
+	data, err := b.Peers.Fetch(ctx, source, formatRangePath(id, extent), buffer)
 	if err != nil {
 		return err
 	}
-	*buffer = data
 	for _, valid := range segment.FindValidExtents(data, segment.Location{LogID: b.LogID, Pack: id, Offset: extent.Start}) {
 		if err := b.disk.write(id, valid.Start, data[valid.Start-extent.Start:valid.End-extent.Start]); err != nil {
 			return err
