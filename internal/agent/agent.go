@@ -210,7 +210,8 @@ func (a *Agent) createUplink() error {
 		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), TriggerBytes: getTriggerBytes(a.config.BufferBytes), IsMuted: a.isMuted,
 		Settings: a.settings.cluster.Load().Version, Redaction: &a.settings.cluster.Load().Redaction,
 		OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
-		Buffer: &a.pipeline, Release: a.config.Version, DirectSessions: a.config.DirectSessions, Logger: a.logger, Registry: a.registry,
+		Buffer: &a.pipeline, Release: a.config.Version, DirectSessions: a.config.DirectSessions, DirectBytesPerSecond: a.config.DirectRate,
+		Logger: a.logger, Registry: a.registry,
 	})
 	return nil
 }

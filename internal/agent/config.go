@@ -33,6 +33,7 @@ type Config struct {
 	HostAddresses   []string
 	Coordinators    []string
 	DirectSessions  bool
+	DirectRate      int64
 	HTTPAddress     string
 	GRPCAddress     string
 	InsecureHTTP    bool
@@ -63,6 +64,8 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&config.Coordinators, "coordinators", []string{"127.0.0.1:7481"},
 		"cluster addresses of some coordinators; the agent learns the others")
 	flags.BoolVar(&config.DirectSessions, "direct-sessions", false, "connect to every coordinator, which saves network bytes and costs packets")
+	bytesize.RegisterFlag(flags, &config.DirectRate, "direct-sessions-rate", 0,
+		"span data per second and coordinator from which the agent connects to every coordinator; 0 for never")
 	flags.StringVar(&config.HTTPAddress, "http-address", "127.0.0.1:4318", "listen address for OTLP/HTTP, triggers and metrics")
 	flags.StringVar(&config.GRPCAddress, "grpc-address", "127.0.0.1:4317", "listen address for OTLP/gRPC")
 	flags.BoolVar(&config.InsecureHTTP, "insecure-http", false, "allow a non-loopback --http-address without a bearer token")

@@ -87,7 +87,7 @@ func (u *Uplink) selectNodesLocked(now time.Time) (selected []string) {
 	for _, name := range u.ranking {
 		c := u.findConnectionLocked(name)
 		hasEnough := workingCount >= wire.AgentConnectionCount || c == nil && workingCount+startingCount >= wire.AgentConnectionCount
-		if hasEnough && !u.options.DirectSessions && !u.needsDirectConnectionLocked(now, name, c) {
+		if hasEnough && !u.usesDirectSessionsLocked() && !u.needsDirectConnectionLocked(now, name, c) {
 			continue
 		}
 		selected = append(selected, name)

@@ -61,6 +61,7 @@ func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinR
 
 // appendReportLocked adds a report to the answers. It passes them on before their buffer is too large to be reused.
 func (c *connection) appendReportLocked(channel wire.ChannelID, report *model.Report) {
+	c.uplink.path.byteCount += len(report.Data)
 	c.answers = wire.AppendOnChannel(c.answers, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendReport(dst, report) })
 	if len(c.answers) >= maxAnswerBytes {
 		c.enqueueAnswersLocked()
@@ -72,6 +73,7 @@ func (c *connection) answerFetchLocked(channel wire.ChannelID, request *model.Pi
 	u := c.uplink
 	request.Credit = min(request.Credit, uint32(u.getBacklogLimitLocked()))
 	answer := wire.AppendReport(u.message[:0], u.buffer.Pin(request))
+	u.path.byteCount += len(answer)
 	session{c, channel}.send(wire.Bulk, answer)
 	u.message = codec.ResetScratch(answer)
 	return len(answer)
@@ -121,6 +123,7 @@ func (u *Uplink) sendUpdateLocked(report *model.Report) {
 		if len(data) > 0 && c.conn.GetQueuedBytes() > u.getBacklogLimitLocked() {
 			report.Data = nil
 		}
+		u.path.byteCount += len(report.Data)
 		u.message = wire.AppendReport(u.message[:0], report)
 		target.leader.send(wire.Paced, u.message)
 		u.message = codec.ResetScratch(u.message)

@@ -105,7 +105,7 @@ func (u *Uplink) updateSessionsLocked(now time.Time, mayMove bool) {
 		}
 	}
 	for _, gateway := range gateways {
-		if c := gateway.connection; u.options.DirectSessions && c.unansweredHeartbeats <= 1 {
+		if c := gateway.connection; u.usesDirectSessionsLocked() && c.unansweredHeartbeats <= 1 {
 			sessions[c.routing.Sender] = session{c, wire.DirectChannel}
 		}
 	}

@@ -80,7 +80,8 @@ func (u *Uplink) handleTickLocked(now time.Time) {
 	}
 	if isHeartbeatDue {
 		u.rebalancePhase = (u.rebalancePhase + 1) % rebalanceHeartbeats
-		u.updateRoutesLocked(now, u.rebalancePhase == 0)
+		hasNewPath := u.path.update(now, len(u.ranking))
+		u.updateRoutesLocked(now, u.rebalancePhase == 0 || hasNewPath && !u.path.isDirect)
 	} else if u.triggers.needsRetry {
 		u.retryTriggersLocked(now)
 	}

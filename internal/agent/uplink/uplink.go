@@ -68,11 +68,15 @@ type Options struct {
 	// Addresses are the cluster addresses of some coordinators. The others are learned from them.
 	Addresses  []string
 	DialStream wire.Dialer
-	// DirectSessions connects to every coordinator, so that span data skips the gateway. With 100 KB traces that saves a
-	// quarter of the network bytes and half of the pin latency. It is off because it triples the packets and the agent's
-	// CPU time per pin. Turn it on where the coordinators' bandwidth binds (journal/gateways.md).
+	// DirectSessions connects to every coordinator at any byte rate, so that no span data passes a gateway. With 100 KB traces that
+	// saves up to a quarter of the network bytes. It is off because on a host with few pins it triples the packets and the
+	// CPU time per pin. Turn it on where the coordinators' bandwidth binds (journal/direct-sessions.md).
 	DirectSessions bool
-	Buffer         Buffer
+	// DirectBytesPerSecond, unless it is zero, does the same while the host sends each coordinator that much span data on average.
+	// It saves the same bytes on the hosts that send most, at no cost in CPU time from about 300,000. It is off because the move at the
+	// start of a storm delays answers by a second. Turn it on where bandwidth binds on a large fleet (journal/direct-sessions.md).
+	DirectBytesPerSecond int64
+	Buffer               Buffer
 	// BacklogBytes limits the span data in all send queues.
 	BacklogBytes int
 	// TriggerBytes limits the memory of the triggers that await an answer.
@@ -115,6 +119,7 @@ type Uplink struct {
 	connectedAt      time.Time          // When a coordinator was last connected, or else the start.
 	fullyRoutedAt    time.Time          // When every shard last had a leader.
 	attachSequence   uint64
+	path             pathSelector
 	triggers         triggerTable
 	refusals         []model.RefusalCount              // Not under a grant, and not yet reported.
 	resultBatches    [maxResultBatches]resultBatch     // Those in use come first.
@@ -146,6 +151,7 @@ func New(options Options) *Uplink {
 		peers:     map[string]*peer{},
 		triggers:  newTriggerTable(options.TriggerBytes),
 		createdAt: time.Now(),
+		path:      pathSelector{threshold: float64(options.DirectBytesPerSecond)},
 	}
 	u.sendUpdate = u.sendUpdateLocked
 	u.getAck = u.getAckLocked
