@@ -57,6 +57,7 @@ const (
 	// The open visit table has one part in visitTableDivisor of a queue, and holds at most 16,384 visits.
 	visitTableDivisor   = 32
 	maxVisitBucketCount = 2048
+	maxHeapBucketCount  = 64 // The heap is a tenth of the buffer, and there may be 1,024 queues.
 
 	hashMultiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing.
 )
@@ -199,9 +200,10 @@ func (m *mapping) getLane() ring {
 	return ring{subqueueCursors: &m.header.subqueues[laneIndex], data: m.data[m.getLaneOffset():][:m.laneBytes]}
 }
 
+// getOpenVisits returns a new table in the heap for a file of version 1.
 func (m *mapping) getOpenVisits() openVisitTable {
 	if m.visitTableBytes == 0 {
-		return nil
+		return make(openVisitTable, min(len(m.data)/visitTableDivisor/visitBucketBytes, maxHeapBucketCount))
 	}
 	return unsafe.Slice((*visitBucket)(unsafe.Pointer(&m.data[m.getLaneOffset()+m.laneBytes])), m.visitTableBytes/visitBucketBytes)
 }

@@ -29,7 +29,7 @@ type openVisitTable []visitBucket
 
 // applyEvent adds the visit that event starts, or removes the one that it ends.
 func (table openVisitTable) applyEvent(event *model.Event) {
-	if len(table) == 0 || event.Kind == model.EventCall {
+	if event.Kind == model.EventCall {
 		return
 	}
 	hash := (binary.LittleEndian.Uint64(event.TraceID[:]) ^ binary.BigEndian.Uint64(event.TraceID[8:]) + event.VisitID) * hashMultiplier >> 32

@@ -141,7 +141,11 @@ func TestServiceOfEachReleasedLibraryWorks(t *testing.T) {
 	fleet := startServiceFleet(t, "")
 	for _, commit := range []string{testutil.ReleaseCommit, testutil.SecondReleaseCommit, testutil.ThirdReleaseCommit, testutil.FourthReleaseCommit} {
 		fleet.binary = testutil.BuildWithReleaseAt(t, commit, "testdata/releasedservice")
-		fleet.requireCompleteRequest(t, fleet.startService(t))
+		service := fleet.startService(t)
+		killedID := fleet.startHeldRequest(service)
+		fleet.requireCompleteRequest(t, service)
+		require.NoError(t, service.Kill())
+		fleet.requireAborted(t, killedID)
 	}
 }
 
