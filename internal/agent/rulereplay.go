@@ -27,7 +27,9 @@ type ruleReplay struct {
 func (a *Agent) replayClusterRules(ctx context.Context, cluster *settings.Settings) bool {
 	a.settings.rulesMutex.Lock()
 	definitions := slices.DeleteFunc(slices.Clone(a.settings.clusterRules), func(definition rules.Rule) bool {
-		return slices.ContainsFunc(a.settings.replayedRules, func(replayed rules.Rule) bool { return reflect.DeepEqual(replayed, definition) })
+		return slices.ContainsFunc(a.settings.replayedRules, func(replayed rules.Rule) bool {
+			return replayed.Name == definition.Name && reflect.DeepEqual(replayed, definition)
+		})
 	})
 	a.settings.needsReplay, a.settings.replayedRules = cluster.IsUnconfirmed, a.settings.clusterRules
 	a.settings.rulesMutex.Unlock()

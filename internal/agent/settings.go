@@ -154,9 +154,7 @@ func (a *Agent) applyClusterRules(cluster *settings.Settings) (retainedRules jso
 			state.appliedRules = cluster.Rules
 		}
 		if err != nil && len(state.clusterRules) == 0 {
-			for _, definition := range definitions {
-				_ = a.setRulesLocked(state.fileRules, append(slices.Clip(state.clusterRules), definition)) // err covers those that do not fit.
-			}
+			_ = a.setRulesLocked(state.fileRules, a.pipeline.evaluator.SelectFittingRules(state.fileRules, definitions)) // They fit.
 		}
 	}
 	a.pipeline.hasRulesError.Store(err != nil)

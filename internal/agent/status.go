@@ -42,7 +42,7 @@ type status struct {
 func (p *pipeline) GetStatus() model.HostStatus {
 	host := p.Buffer.GetStatus()
 	host.RuleDrops = p.evaluator.GetDrops()
-	host.HasSettingsError = p.hasRulesError.Load() || p.hasRedactionError.Load()
+	host.HasSettingsError = p.hasRulesError.Load() || p.hasRedactionError.Load() || p.evaluator.GetError() != nil
 	return host
 }
 
@@ -70,7 +70,7 @@ func (a *Agent) getStatus() (result status, isOwner bool) {
 	result.ProducerCount, result.invalidRecordCount = queues.QueueCount, queues.InvalidRecordCount+p.library.invalidCount
 	result.librarySpans, result.otlpSpans = p.librarySpans, p.otlpSpans
 	result.RuleCount, result.SettingsRevision = p.evaluator.GetRuleCount(), a.settings.cluster.Load().Revision
-	if err := errors.Join(a.settings.redactionErr, a.settings.rulesErr); err != nil {
+	if err := errors.Join(a.settings.redactionErr, a.settings.rulesErr, a.pipeline.evaluator.GetError()); err != nil {
 		result.SettingsError = err.Error()
 	}
 	return result, isOwner

@@ -9,8 +9,9 @@ import (
 type AttributeSelector struct {
 	entries []selectedAttribute
 	// buckets holds one more than the index of an entry, so that most attributes are skipped without a comparison.
-	buckets    [256]int32
-	spanNumber uint64
+	buckets      [256]int32
+	spanNumber   uint64
+	foundIndexes []int
 }
 
 type selectedAttribute struct {
@@ -38,6 +39,9 @@ func (selector *AttributeSelector) HasKey(index int) bool {
 	return selector.entries[index].spanNumber == selector.spanNumber
 }
 
+// ListFoundKeys returns the indexes of the keys that the last ReadSpan found. The result is valid until the next one.
+func (selector *AttributeSelector) ListFoundKeys() []int { return selector.foundIndexes }
+
 // GetValue returns the value that the last ReadSpan found for a key, or nil.
 func (selector *AttributeSelector) GetValue(index int) Value {
 	if !selector.HasKey(index) {
@@ -49,6 +53,7 @@ func (selector *AttributeSelector) GetValue(index int) Value {
 // ReadSpan finds the keys in an encoded Span. Of several attributes with one key, it keeps the last.
 func (selector *AttributeSelector) ReadSpan(span []byte) {
 	selector.spanNumber++
+	selector.foundIndexes = selector.foundIndexes[:0]
 	for span = selector.readShortAttributes(span); len(span) > 0; span = selector.readShortAttributes(span) {
 		var keyValue []byte
 		keyValue, span = findChild(span, spanAttributes)
@@ -83,6 +88,9 @@ func (selector *AttributeSelector) readShortAttributes(span []byte) []byte {
 func (selector *AttributeSelector) setValue(key []byte, value Value) {
 	for number := selector.buckets[getBucket(len(key), key[len(key)-1])]; number > 0; number = selector.entries[number-1].next {
 		if entry := &selector.entries[number-1]; entry.key == string(key) {
+			if entry.spanNumber != selector.spanNumber {
+				selector.foundIndexes = append(selector.foundIndexes, int(number-1))
+			}
 			entry.spanNumber, entry.value = selector.spanNumber, value
 			return
 		}

@@ -19,21 +19,22 @@ var callTargetKeys = []string{"url.full", "http.url", "server.address", "db.quer
 // condition tests the span in the view that it was compiled for.
 type condition func() bool
 
-func (view *spanView) compileFilters(rule *Rule) (filters []condition) {
-	if rule.Service != "" {
-		filters = append(filters, func() bool { return view.source.serviceName == rule.Service })
-	}
+// compileFilters returns the tests of the operation. Those of the service are in loadedRule.
+func (view *spanView) compileFilters(rule *Rule, filter spanFilter) (filters []condition) {
 	if rule.Operation != "" {
 		filters = append(filters, func() bool { return string(view.fields.Name) == rule.Operation })
 	}
 	if kind, found := spanKinds[rule.SpanKind]; found {
 		filters = append(filters, func() bool { return view.fields.Kind == kind })
 	}
+	for _, expression := range filter.ofOperation {
+		filters = append(filters, view.compileExpression(expression))
+	}
 	return filters
 }
 
 // compileConditions puts a stateful condition last, so that it samples only spans that pass the others.
-func (view *spanView) compileConditions(rule *Rule) (conditions []condition) {
+func (view *spanView) compileConditions(rule *Rule, filter spanFilter) (conditions []condition) {
 	if rule.Error != nil {
 		conditions = append(conditions, func() bool { return view.fields.StatusCode == otlp.StatusError })
 	}
@@ -45,6 +46,9 @@ func (view *spanView) compileConditions(rule *Rule) (conditions []condition) {
 	}
 	if rule.Attribute != nil {
 		conditions = append(conditions, view.compileAttributeMatch(rule.Attribute))
+	}
+	for _, expression := range filter.others {
+		conditions = append(conditions, view.compileExpression(expression))
 	}
 	if rule.TriggerAttribute != nil {
 		keyIndex := view.addKey(triggerAttributeKey)
@@ -66,7 +70,7 @@ func (view *spanView) compileConditions(rule *Rule) (conditions []condition) {
 
 // requestsTrigger tests a value of triggerAttributeKey.
 func (view *spanView) requestsTrigger(scalar otlp.Value) bool {
-	text, _ := view.getText(scalar)
+	text, _ := getText(scalar, &view.text)
 	return len(text) > 0 && string(text) != "false" && string(text) != "0"
 }
 
@@ -102,7 +106,7 @@ func (view *spanView) compileAttributeMatch(match *AttributeMatch) condition {
 		if !testsText {
 			return true
 		}
-		text, ok := view.getText(scalar)
+		text, ok := getText(scalar, &view.text)
 		return ok && (match.Equals == nil || isEqual(scalar, text)) && (match.Matches == "" || expression.Match(text))
 	}
 	return func() bool { return view.findScalar(keyIndex, matches) != nil }
@@ -133,11 +137,15 @@ func (view *spanView) compileRareAttribute(rare *RareAttribute) condition {
 	}
 }
 
-// compileRepeatedCalls uses one table for all rules, in which each rule has its own counts. A resent span does not count.
-func (view *spanView) compileRepeatedCalls(rule *Rule) condition {
+func (view *spanView) createCallCounters() {
 	if view.calls == nil {
 		view.calls, view.callSpans = newCallCounter(view.maxCounterBytes), newCallCounter(view.maxCounterBytes)
 	}
+}
+
+// compileRepeatedCalls uses one table for all rules, in which each rule has its own counts. A resent span does not count.
+func (view *spanView) compileRepeatedCalls(rule *Rule) condition {
+	view.createCallCounters()
 	var targetIndexes []int
 	for _, key := range callTargetKeys {
 		targetIndexes = append(targetIndexes, view.addKey(key))

@@ -1,18 +1,19 @@
 package rules
 
 import (
-	"fmt"
+	"cmp"
 	"hash/maphash"
 	"math"
-	"reflect"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/dalmora-pay/retrace/internal/agent/pattern"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/traceql"
 )
 
 // Evaluator applies rules to spans, and remembers the latest requests of each operation. It is not thread-safe.
@@ -21,79 +22,64 @@ type Evaluator struct {
 	maxBytes   int
 	createdAt  time.Time
 	view       spanView
-	rules      []compiledRule
 	histories  historyTable
 	searches   chan<- *RelatedSearch // See SetSearchQueue.
+
+	rules          []*loadedRule
+	use            memoryUse               // At most maxBytes.
+	commonRules    ruleIndex               // Those that apply to every service.
+	plans          map[uint64]*servicePlan // By Source.serviceHash.
+	planEntryCount int
+	failure        atomic.Pointer[compileFailure] // The last one, or nil.
+	matchSets      []*matchSet
+	nextMatchSet   int
 }
 
 var nameSeed = maphash.MakeSeed()
 
 type compiledRule struct {
-	conditions    []condition
-	definition    Rule
+	conditions       []condition
+	testedSpanNumber uint64
+
+	*loadedRule
+	guardSets     []guardSet
+	threshold     spanThreshold
 	limiter       *rate.Limiter
 	matchedTraces *matchSet
+	matchSeed     uint64 // It separates the rules that share matchedTraces.
 }
 
 // NewEvaluator returns an Evaluator with no rules. maxBytes limits the fixed tables of its rules.
 func NewEvaluator(dispatcher *Dispatcher, maxBytes int) *Evaluator {
-	view := spanView{keyIndexes: map[string]int{}, maxCounterBytes: maxBytes / 8, hasFreeMemory: dispatcher.hasFreeMemory}
-	evaluator := &Evaluator{dispatcher: dispatcher, maxBytes: maxBytes, createdAt: time.Now(), view: view}
+	view := spanView{
+		keyIndexes: map[string]int{}, decodedFields: map[traceql.Field]*decodedField{}, maxCounterBytes: maxBytes / 8, hasFreeMemory: dispatcher.hasFreeMemory,
+	}
+	evaluator := &Evaluator{dispatcher: dispatcher, maxBytes: maxBytes, createdAt: time.Now(), view: view, plans: map[uint64]*servicePlan{}}
 	evaluator.histories.spans = newCallCounter(maxSpanCounterBytes)
 	return evaluator
-}
-
-// SetRules replaces the rules by the result of Load. An unchanged rule keeps its statistics and its rate cap's state.
-func (evaluator *Evaluator) SetRules(definitions []Rule) error {
-	if byteCount := estimateTableBytes(definitions); byteCount > evaluator.maxBytes {
-		return fmt.Errorf("%d rules need %d bytes, expected at most %d: remove some or raise --buffer-size", len(definitions), byteCount, evaluator.maxBytes)
-	}
-	previous := evaluator.rules
-	evaluator.rules = nil
-	for _, definition := range definitions {
-		index := slices.IndexFunc(previous, func(rule compiledRule) bool { return reflect.DeepEqual(rule.definition, definition) })
-		if index >= 0 {
-			evaluator.rules = append(evaluator.rules, previous[index])
-			previous = slices.Delete(previous, index, index+1) // A rule file and the cluster settings may have equal rules.
-		} else {
-			evaluator.rules = append(evaluator.rules, evaluator.compileRule(definition))
-		}
-	}
-	return nil
 }
 
 // CloneWithRules returns an Evaluator with empty statistics for some of the rules that SetRules has accepted. The two
 // share the counts of repeated_calls, so they must not be used concurrently.
 func (evaluator *Evaluator) CloneWithRules(definitions []Rule) *Evaluator {
 	clone := NewEvaluator(evaluator.dispatcher, evaluator.maxBytes)
-	clone.view.calls, clone.view.callSpans = evaluator.view.calls, evaluator.view.callSpans
-	for _, definition := range definitions {
-		clone.rules = append(clone.rules, clone.compileRule(definition))
+	if slices.ContainsFunc(definitions, func(rule Rule) bool { return rule.RepeatedCalls != nil }) {
+		evaluator.view.createCallCounters()
 	}
+	clone.view.calls, clone.view.callSpans = evaluator.view.calls, evaluator.view.callSpans
+	_ = clone.SetRules(definitions) // A subset of the accepted rules fits.
 	return clone
 }
 
-func estimateTableBytes(definitions []Rule) (byteCount int) {
-	const ruleBytes, statisticBytes = 18 << 10, 96 << 10
-	for _, definition := range definitions {
-		if byteCount += ruleBytes; definition.LatencyPercentile != nil || definition.RareAttribute != nil {
-			byteCount += statisticBytes
-		}
-		if definition.Attribute != nil && definition.Attribute.Matches != "" {
-			size, _ := pattern.MeasureSize(definition.Attribute.Matches) // Parse has checked it.
-			byteCount += pattern.MaxBytes + size*pattern.BytesPerSize
-		}
+// compileRule takes the count of the rules that are compiled already.
+func (evaluator *Evaluator) compileRule(rule *loadedRule, compiledCount int) *compiledRule {
+	definition, view := &rule.definition, &evaluator.view
+	if compiledCount < maxZeroSeriesRuleCount {
+		evaluator.dispatcher.createSeries(definition.Name)
 	}
-	return byteCount
-}
-
-// GetRuleCount returns the number of rules in force.
-func (evaluator *Evaluator) GetRuleCount() int { return len(evaluator.rules) }
-
-func (evaluator *Evaluator) compileRule(definition Rule) compiledRule {
-	evaluator.dispatcher.createSeries(definition.Name)
-	conditions := evaluator.view.compileFilters(&definition)
-	if definition.Related.LastRequests > 0 {
+	filter, _ := parseSpanFilter(definition.Where) // Parse has checked it.
+	conditions := view.compileFilters(definition, filter)
+	if definition.recordsHistory() {
 		conditions = append(conditions, func() bool {
 			evaluator.addToHistory()
 			return true
@@ -103,25 +89,46 @@ func (evaluator *Evaluator) compileRule(definition Rule) compiledRule {
 	if definition.MaxPerSecond != nil {
 		maxPerSecond = *definition.MaxPerSecond
 	}
-	return compiledRule{
-		matchedTraces: new(matchSet),
-		conditions:    append(conditions, evaluator.view.compileConditions(&definition)...),
-		definition:    definition,
+	compiled := &compiledRule{
+		loadedRule:    rule,
+		conditions:    append(conditions, view.compileConditions(definition, filter)...),
+		matchedTraces: evaluator.assignMatchSet(),
+		matchSeed:     rand.Uint64(),
 		// Stock SDKs export every 5 s, so the burst holds the matches of one such batch.
 		limiter: rate.NewLimiter(rate.Limit(maxPerSecond), int(math.Ceil(5*maxPerSecond))),
 	}
+	compiled.guardSets, compiled.threshold = findRequirements(definition, filter)
+	return compiled
 }
 
-// EvaluateSpan passes the triggers for a valid span to the dispatcher.
+// assignMatchSet returns a new set for each of the first maxMatchSetCount rules, and then each of those in turn.
+func (evaluator *Evaluator) assignMatchSet() *matchSet {
+	if len(evaluator.matchSets) < maxMatchSetCount {
+		evaluator.matchSets = append(evaluator.matchSets, new(matchSet))
+		return evaluator.matchSets[len(evaluator.matchSets)-1]
+	}
+	evaluator.nextMatchSet = (evaluator.nextMatchSet + 1) % maxMatchSetCount
+	return evaluator.matchSets[evaluator.nextMatchSet]
+}
+
+// EvaluateSpan passes the triggers for a valid span to the dispatcher, in the order of the rules.
 func (evaluator *Evaluator) EvaluateSpan(now time.Time, source *Source, span []byte, fields *otlp.SpanFields) {
-	evaluator.view.setSpan(source, span, fields)
+	view := &evaluator.view
+	view.setSpan(source, span, fields)
 	if fields.IsEntry() {
 		evaluator.addToHistory()
 	}
-	for index := range evaluator.rules {
-		if rule := &evaluator.rules[index]; rule.matchSpan() {
-			evaluator.handleMatch(now, rule)
-		}
+	if len(evaluator.rules) == 0 {
+		return
+	}
+	plan := evaluator.getPlan(now, source) // It may add keys, so it precedes the first read of an attribute.
+	evaluator.commonRules.findMatches(view)
+	plan.findMatches(view)
+	if len(view.matches) > 1 {
+		slices.SortFunc(view.matches, func(a, b *compiledRule) int { return cmp.Compare(a.position, b.position) })
+	}
+	for _, rule := range view.matches {
+		evaluator.handleMatch(now, rule)
 	}
 }
 
@@ -145,7 +152,7 @@ func (evaluator *Evaluator) addToHistory() {
 func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {
 	view, definition := &evaluator.view, &rule.definition
 	name := evaluator.getTriggerName(definition)
-	hash := view.fields.TraceID.Hash() ^ maphash.String(nameSeed, name)
+	hash := view.fields.TraceID.Hash() ^ maphash.String(nameSeed, name) ^ rule.matchSeed
 	if !rule.matchedTraces.addMatch(hash, now.Sub(evaluator.createdAt)) {
 		return
 	}

@@ -3,7 +3,6 @@ package rules
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -12,11 +11,12 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
-const maxRuleCount = 256
+const maxRuleCount = 2000
 
 // typeNames replaces the Go types in the errors of the YAML library.
 var typeNames = strings.NewReplacer("into float64", "into a number, which has no quotes", "into int", "into a whole number, which has no quotes",
-	"into bool", "into true or false, which have no quotes", "into time.Duration", "into a duration with a unit, such as 500ms")
+	"into bool", "into true or false, which have no quotes", "into time.Duration", "into a duration with a unit, such as 500ms",
+	"!!map into string", "!!map into text: put a filter in braces between single quotes")
 
 // File is the top level of a rule file.
 type File struct {
@@ -64,13 +64,15 @@ func parseRules(text []byte, isStored bool) ([]Rule, error) {
 }
 
 func validateRules(rules []Rule, list *yaml.Node, isStored bool) error {
+	isNameUsed := map[string]bool{}
 	for index, rule := range rules {
 		path, problem := rule.validate(isStored)
-		if slices.ContainsFunc(rules[:index], func(earlier Rule) bool { return earlier.Name == rule.Name }) {
+		if isNameUsed[rule.Name] {
 			path, problem = "name", "is used by an earlier rule"
 		} else if index == maxRuleCount {
 			path, problem = "", fmt.Sprintf("exceeds the limit of %d rules", maxRuleCount)
 		}
+		isNameUsed[rule.Name] = true
 		if problem == "" {
 			continue
 		}

@@ -42,6 +42,12 @@ func TestErrorNamesTheLine(t *testing.T) {
 		header + "    attribute:\n      key: k\n      matches: |\n        a\n": `line 7: rule "second": attribute.matches ends with`,
 		header + "    attribute: {key: k, matches: '^\\pL{1000}'}":             `line 5: rule "second": attribute.matches is invalid: it has`,
 		header + "    error: true\n    related: {links: 101}":                  `line 6: rule "second": related.links must be`,
+		header + "    where: '{ status = }'":                                   `line 5: rule "second": where is invalid: TraceQL line 1, column 12`,
+		header + "    where: ''":                                               `line 5: rule "second": where is invalid`,
+		header + "    where: { status = error }":                               `line 5: cannot unmarshal !!map into text: put a filter in braces between single quotes`,
+		header + "    where: '{ true } >> { true }'":                           `pipelines are not supported here`,
+		header + "    where: '{ trace:duration > 1s }'":                        `line 5: rule "second": where is invalid`,
+		header + "    where: '{ name =~ `\\pL{1000}` }'":                       `where is invalid: regular expression: it has`,
 		header + "    repeated_calls: 2\n    latency_percentile: 99":           `line 4: rule "second": has more than one`,
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), expected) {

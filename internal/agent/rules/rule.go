@@ -2,11 +2,16 @@
 //
 // Load reads a rule file. An Evaluator tests each span against the rules at ingest, in fixed memory and with no
 // allocation per span. A Dispatcher submits the resulting triggers and retries those that are refused.
+//
+// Every host gets the rules of all services, and must pay only for those that can match its spans. So a rule that names services is
+// compiled when the first of them sends a span, and an index selects the rules for a span by its name, attribute values, status and
+// duration. Invariant: the index omits no rule whose conditions would match the span or add it to a statistic. See journal/rule-index.md.
 package rules
 
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,7 +35,8 @@ type Rule struct {
 	Operation string `yaml:"operation"`
 	SpanKind  string `yaml:"span_kind"`
 
-	// Conditions on the span alone.
+	// Conditions on the span alone. Where is a TraceQL span filter.
+	Where            *string         `yaml:"where"`
 	Error            *bool           `yaml:"error"`
 	DurationAbove    *time.Duration  `yaml:"duration_above"`
 	TraceIDRatio     *float64        `yaml:"trace_id_ratio"`
@@ -79,8 +85,11 @@ func (rule *Rule) validate(isStored bool) (path, problem string) {
 			return "attribute.matches", "is invalid: " + err.Error()
 		}
 	}
+	if err := checkSpanFilter(rule.Where); err != nil {
+		return "where", "is invalid: " + err.Error()
+	}
 	statefulCount := countTrue(rule.LatencyPercentile != nil, rare != nil, rule.RepeatedCalls != nil)
-	statelessCount := countTrue(rule.Error != nil, rule.DurationAbove != nil, rule.TraceIDRatio != nil, attribute != nil, rule.TriggerAttribute != nil)
+	statelessCount := countTrue(rule.Where != nil, rule.Error != nil, rule.DurationAbove != nil, rule.TraceIDRatio != nil, attribute != nil, rule.TriggerAttribute != nil)
 	relatedRange := fmt.Sprintf("must be from 0 to %d", model.MaxRelatedTraces)
 	for _, check := range []struct {
 		failed        bool
@@ -103,7 +112,7 @@ func (rule *Rule) validate(isStored bool) (path, problem string) {
 		{isOutside(&rule.Related.Links, 0, model.MaxRelatedTraces), "related.links", relatedRange},
 		{isOutside(&rule.Related.LastRequests, 0, model.MaxRelatedTraces), "related.last_requests", relatedRange},
 		{statefulCount > 1, "", "has more than one of latency_percentile, rare_attribute and repeated_calls"},
-		{statefulCount+statelessCount == 0, "", "has no condition: set error, duration_above, latency_percentile, " +
+		{statefulCount+statelessCount == 0, "", "has no condition: set where, error, duration_above, latency_percentile, " +
 			"attribute, rare_attribute, repeated_calls, trace_id_ratio or trigger_attribute"},
 	} {
 		if check.failed {
@@ -111,6 +120,27 @@ func (rule *Rule) validate(isStored bool) (path, problem string) {
 		}
 	}
 	return "", ""
+}
+
+func checkSpanFilter(text *string) error {
+	filter, err := parseSpanFilter(text)
+	if err == nil {
+		_, err = measureExpressions(slices.Concat(filter.ofService, filter.ofOperation, filter.others)...)
+	}
+	return err
+}
+
+// recordsHistory reports whether the rule needs the earlier requests of spans other than entry spans, which are always recorded.
+func (rule *Rule) recordsHistory() bool {
+	return rule.Related.LastRequests > 0 && rule.SpanKind != "server" && rule.SpanKind != "consumer"
+}
+
+func (rule *Rule) countTextBytes() int {
+	byteCount := len(rule.Name) + len(rule.Service) + len(rule.Operation)
+	if rule.Where != nil {
+		byteCount += len(*rule.Where)
+	}
+	return byteCount
 }
 
 // isOutside reports whether value is set and is NaN or outside [low, high].

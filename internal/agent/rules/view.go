@@ -7,17 +7,25 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/traceql"
 )
 
-const maxServiceNameBytes = 255
+const (
+	maxServiceNameBytes = 255
+	// maxKeptValueCount bounds the memory that one span with a long array leaves behind.
+	maxKeptValueCount = 1024
+)
 
 // Source is a resource and scope with the values that rules read from them. Only one Evaluator may use it.
 type Source struct {
 	*otlp.Source
 	serviceName string
 	serviceHash uint64
-	attributes  []selectedAttribute
-	keyCount    int // Of spanView.keyIndexes, when attributes were selected.
+	plan        *servicePlan // Nil before its first span.
+
+	attributes          []selectedAttribute // Those of the scope come first.
+	scopeAttributeCount int
+	keyCount            int // Of spanView.keyIndexes, when attributes were selected.
 }
 
 type selectedAttribute struct {
@@ -42,6 +50,8 @@ type spanView struct {
 	span   []byte
 	fields *otlp.SpanFields
 
+	spanNumber    uint64
+	matches       []*compiledRule
 	operationHash uint64 // Zero until it is computed.
 	callHash      uint64 // Zero until it is computed.
 	hasAttributes bool
@@ -50,7 +60,9 @@ type spanView struct {
 	keyIndexes      map[string]int
 	spanAttributes  otlp.AttributeSelector
 	otherAttributes []selectedAttribute // Those of the span's events, scope and resource.
-	text            []byte
+	text, guardText []byte              // Scratch space of the conditions and of the index.
+	values          []traceql.Value
+	decodedFields   map[traceql.Field]*decodedField
 	calls           callCounter
 	callSpans       callCounter // Counts the copies of each span that each rule has seen.
 	maxCounterBytes int
@@ -60,16 +72,24 @@ type spanView struct {
 func (view *spanView) setSpan(source *Source, span []byte, fields *otlp.SpanFields) {
 	view.source, view.span, view.fields, view.isInHistory = source, span, fields, false
 	view.operationHash, view.callHash, view.hasAttributes = 0, 0, false
+	view.matches = view.matches[:0]
+	view.spanNumber++
 }
 
 // addKey returns the index by which the other methods find the attributes with key.
 func (view *spanView) addKey(key string) int {
-	view.keyIndexes[key] = view.spanAttributes.AddKey(key)
+	if _, found := view.keyIndexes[key]; !found {
+		view.keyIndexes[key] = view.spanAttributes.AddKey(key)
+	}
 	return view.keyIndexes[key]
 }
 
 func (view *spanView) readAttributes() {
 	view.hasAttributes, view.otherAttributes = true, view.otherAttributes[:0]
+	view.values = view.values[:0]
+	if cap(view.values) > maxKeptValueCount {
+		view.values = nil
+	}
 	view.spanAttributes.ReadSpan(view.fields.Attributes)
 	if view.fields.HasEvents {
 		for key, value := range otlp.EventAttributes(view.span) {
@@ -79,7 +99,11 @@ func (view *spanView) readAttributes() {
 	source := view.source
 	if source.keyCount != len(view.keyIndexes) {
 		source.keyCount, source.attributes = len(view.keyIndexes), nil
-		for key, value := range otlp.SourceAttributes(source.Source) {
+		for key, value := range otlp.ScopeAttributes(source.Source) {
+			source.attributes = view.appendIfSelected(source.attributes, key, value)
+		}
+		source.scopeAttributeCount = len(source.attributes)
+		for key, value := range otlp.ResourceAttributes(source.Source) {
 			source.attributes = view.appendIfSelected(source.attributes, key, value)
 		}
 	}
@@ -89,7 +113,7 @@ func (view *spanView) readAttributes() {
 }
 
 func (view *spanView) appendIfSelected(selected []selectedAttribute, key []byte, value otlp.Value) []selectedAttribute {
-	if keyIndex, found := view.keyIndexes[string(key)]; found && value != nil {
+	if keyIndex, found := view.keyIndexes[string(key)]; found {
 		return append(selected, selectedAttribute{keyIndex, value})
 	}
 	return selected
@@ -109,7 +133,7 @@ func (view *spanView) getFirstAttribute(keyIndex int) otlp.Value {
 		return value
 	}
 	for _, attribute := range view.otherAttributes {
-		if attribute.keyIndex == keyIndex {
+		if attribute.keyIndex == keyIndex && attribute.value != nil {
 			return attribute.value
 		}
 	}
@@ -122,7 +146,7 @@ func (view *spanView) findScalar(keyIndex int, matches func(otlp.Value) bool) (f
 		found = findElement(value, matches)
 	}
 	for _, attribute := range view.otherAttributes {
-		if found == nil && attribute.keyIndex == keyIndex {
+		if found == nil && attribute.keyIndex == keyIndex && attribute.value != nil {
 			found = findElement(attribute.value, matches)
 		}
 	}
@@ -141,13 +165,13 @@ func findElement(value otlp.Value, matches func(otlp.Value) bool) otlp.Value {
 	return nil
 }
 
-// getText returns the text form of a scalar. It is valid until the next call.
-func (view *spanView) getText(scalar otlp.Value) (text []byte, ok bool) {
+// getText returns the text form of a scalar, which may be in *scratch.
+func getText(scalar otlp.Value, scratch *[]byte) (text []byte, ok bool) {
 	if text, ok = scalar.GetString(); ok {
 		return text, true
 	}
-	view.text, ok = scalar.AppendText(view.text[:0])
-	return view.text, ok
+	*scratch, ok = scalar.AppendText((*scratch)[:0])
+	return *scratch, ok
 }
 
 // parseNumber returns a numeric scalar, or the number that a string holds.
