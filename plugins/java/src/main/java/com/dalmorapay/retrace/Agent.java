@@ -20,6 +20,9 @@ final class Agent {
   volatile Pattern externalAddresses;
   volatile boolean isForeign; // The latest peer did not prove that it is an agent.
   volatile Integer grpcPort; // Null unless the latest peer was an agent.
+  volatile boolean hasQueue; // The socket supplies token and externalAddresses.
+
+  private volatile long nextIdentityMillis = Long.MAX_VALUE;
 
   Agent(String url, String bearerToken) {
     this.url = parseUrl(url);
@@ -55,21 +58,59 @@ final class Agent {
     if (response.status >= 500) {
       throw new IOException("status " + response.status);
     }
+    nextIdentityMillis = Threads.readClockMillis() + Exporter.SETTINGS_INTERVAL_MILLIS;
     try {
       JsonObject fields = response.parseJson();
-      String pattern = fields.get("external_addresses").getAsString();
-      externalAddresses = pattern.isEmpty() ? null : Pattern.compile(pattern);
-      token = fields.get("token").getAsString();
+      Pattern pattern = parseExternalAddresses(fields);
+      String newToken = fields.get("token").getAsString();
+      if (!hasQueue) {
+        externalAddresses = pattern;
+        token = newToken;
+      }
       grpcPort = fields.has("grpc_port") ? fields.get("grpc_port").getAsInt() : 0;
       isForeign = false;
     } catch (RuntimeException e) {
-      token = "";
+      if (!hasQueue) {
+        token = "";
+      }
       grpcPort = null;
       isForeign = true;
       throw new IOException(
           "the peer is not a Retrace agent, or refuses RETRACE_AGENT_TOKEN: GET"
               + " /api/v1/propagation has status "
               + response.status);
+    }
+  }
+
+  /** Takes a message of the socket. A restarting agent first sends one with no token. */
+  void loadPropagation(JsonObject fields) {
+    String newToken = fields.get("token").getAsString();
+    if (!newToken.isEmpty()) {
+      externalAddresses = parseExternalAddresses(fields);
+      token = newToken;
+    }
+  }
+
+  private static Pattern parseExternalAddresses(JsonObject fields) {
+    String expression = fields.get("external_addresses").getAsString();
+    return expression.isEmpty() ? null : Pattern.compile(expression);
+  }
+
+  /** Reports whether an agent answers at {@link #url}. */
+  boolean fetchIdentity() {
+    try (AgentConnection connection = new AgentConnection(this)) {
+      connection.fetchSettings();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Asks in the background who listens at {@link #url}, which only the OTLP exporter polls. */
+  void refreshStaleIdentity() {
+    if (hasQueue && Threads.readClockMillis() >= nextIdentityMillis) {
+      nextIdentityMillis = Threads.readClockMillis() + Exporter.SETTINGS_INTERVAL_MILLIS;
+      Threads.createDaemonThread("retrace-identity", this::fetchIdentity).start();
     }
   }
 

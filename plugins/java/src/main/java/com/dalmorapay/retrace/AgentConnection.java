@@ -53,20 +53,20 @@ final class AgentConnection implements Closeable {
       if (socket == null) {
         openSocket();
       }
-      agent.loadSettings(sendRequest("GET /api/v1/propagation", "", new ByteArrayOutputStream()));
+      agent.loadSettings(sendRequest("GET /api/v1/propagation", "", new byte[0], 0));
     } catch (IOException | Error e) {
       close();
       throw e;
     }
   }
 
-  Response postBody(String path, String contentType, ByteArrayOutputStream body)
-      throws IOException {
+  /** Posts the first {@code length} bytes of {@code body}. */
+  Response postBody(String path, String contentType, byte[] body, int length) throws IOException {
     if (socket == null) {
       fetchSettings();
     }
     try {
-      return sendRequest("POST " + path, "Content-Type: " + contentType + "\r\n", body);
+      return sendRequest("POST " + path, "Content-Type: " + contentType + "\r\n", body, length);
     } catch (IOException | Error e) {
       close();
       throw e;
@@ -83,15 +83,15 @@ final class AgentConnection implements Closeable {
     input = new BufferedInputStream(socket.getInputStream());
   }
 
-  private Response sendRequest(String target, String headers, ByteArrayOutputStream body)
+  private Response sendRequest(String target, String headers, byte[] body, int length)
       throws IOException {
     if (socket == null) {
       throw new EOFException("the peer closed the connection");
     }
     String head = target + " HTTP/1.0\r\n" + agent.headers + headers;
-    head += "Content-Length: " + body.size() + "\r\n\r\n";
+    head += "Content-Length: " + length + "\r\n\r\n";
     socket.getOutputStream().write(head.getBytes(StandardCharsets.ISO_8859_1));
-    body.writeTo(socket.getOutputStream());
+    socket.getOutputStream().write(body, 0, length);
     return readResponse();
   }
 

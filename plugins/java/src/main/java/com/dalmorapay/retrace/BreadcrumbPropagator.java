@@ -37,12 +37,12 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   private static final AttributeKey<Long> PORT = AttributeKey.longKey("server.port");
 
   private final Agent agent;
-  private final Exporter exporter;
+  private final Recorder recorder;
   private TextMapPropagator delegate; // Final once the SDK is built.
 
-  BreadcrumbPropagator(Agent agent, Exporter exporter) {
+  BreadcrumbPropagator(Agent agent, Recorder recorder) {
     this.agent = agent;
-    this.exporter = exporter;
+    this.recorder = recorder;
   }
 
   /** Takes over the next of the service's propagators, and returns its replacement. */
@@ -160,7 +160,7 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   }
 
   private String recordCallInNewVisit(SpanContext context, SpanKind kind) {
-    Visit visit = new Visit(exporter, context.getTraceId(), Visit.generateId(), context, kind);
+    Visit visit = new Visit(recorder, context.getTraceId(), Visit.generateId(), context, kind);
     visit.writeStart();
     String callId = visit.writeCall(null, context.getSpanId(), kind);
     visit.writeEnd();
@@ -184,10 +184,10 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   @Override
   public <C> Context extract(Context parentContext, C carrier, TextMapGetter<C> getter) {
     Context context = extractBreadcrumb(parentContext, carrier, getter);
-    if (exporter.isSdkStopped) { // A visit with no end stands for the spans that the SDK skips.
+    if (recorder.isSdkStopped) { // A visit with no end stands for the spans that the SDK skips.
       SpanContext parent = Span.fromContext(context).getSpanContext();
       if (parent.isValid() && parent.isRemote()) {
-        new Visit(exporter, parent.getTraceId(), Visit.generateId(), parent, SpanKind.SERVER)
+        new Visit(recorder, parent.getTraceId(), Visit.generateId(), parent, SpanKind.SERVER)
             .writeStart();
       }
     }

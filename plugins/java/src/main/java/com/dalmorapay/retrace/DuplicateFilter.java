@@ -89,6 +89,7 @@ final class DuplicateFilter implements SpanExporter {
    * starting agent.
    */
   private synchronized CompletableResultCode interceptExport() {
+    agent.refreshStaleIdentity();
     Integer grpcPort = agent.grpcPort;
     if (agent.isForeign || isGrpc && grpcPort != null && grpcPort != Agent.getPort(endpoint)) {
       return null;
@@ -96,9 +97,9 @@ final class DuplicateFilter implements SpanExporter {
     if (!isGrpc && grpcPort != null) {
       return CompletableResultCode.ofSuccess();
     }
-    long deadlineMillis = Exporter.readClockMillis() + CONNECT_TIMEOUT_MILLIS;
-    while (Exporter.readClockMillis() >= nextProbeMillis && !probePeer() && isAgent == null) {
-      if (Exporter.readClockMillis() > deadlineMillis) {
+    long deadlineMillis = Threads.readClockMillis() + CONNECT_TIMEOUT_MILLIS;
+    while (Threads.readClockMillis() >= nextProbeMillis && !probePeer() && isAgent == null) {
+      if (Threads.readClockMillis() > deadlineMillis) {
         return CompletableResultCode.ofFailure();
       }
       try {
@@ -125,7 +126,7 @@ final class DuplicateFilter implements SpanExporter {
         }
         isAgent = Boolean.TRUE.equals(isAgent);
       }
-      nextProbeMillis = Exporter.readClockMillis() + Exporter.SETTINGS_INTERVAL_MILLIS;
+      nextProbeMillis = Threads.readClockMillis() + Exporter.SETTINGS_INTERVAL_MILLIS;
       if (isAgent && agent.grpcPort == null) {
         connection.fetchSettings();
       }
@@ -156,9 +157,9 @@ final class DuplicateFilter implements SpanExporter {
     for (InetAddress address : InetAddress.getAllByName(endpoint.getHost())) {
       Socket socket = new Socket(Proxy.NO_PROXY);
       try {
-        socket.setSoTimeout(Exporter.FLUSH_TIMEOUT_MILLIS);
+        socket.setSoTimeout(Recorder.FLUSH_TIMEOUT_MILLIS);
         socket.connect(
-            new InetSocketAddress(address, Agent.getPort(endpoint)), Exporter.FLUSH_TIMEOUT_MILLIS);
+            new InetSocketAddress(address, Agent.getPort(endpoint)), Recorder.FLUSH_TIMEOUT_MILLIS);
         return socket;
       } catch (IOException e) {
         socket.close();

@@ -10,79 +10,51 @@ import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.data.EventData;
 import io.opentelemetry.sdk.trace.data.LinkData;
 import io.opentelemetry.sdk.trace.data.SpanData;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.StringJoiner;
 
 /**
- * Encodes counted OTLP requests, for one thread. It gives the same spans as the SDK's marshaler,
- * which is no public API, and its lower cost pays for the records. Field numbers are those of
- * opentelemetry/proto/trace/v1/trace.proto.
+ * Encodes spans, for one thread at a time. It gives the same messages as the SDK's marshaler, which
+ * is no public API and costs more. Field numbers are those of
+ * opentelemetry/proto/trace/v1/trace.proto. A method throws BufferOverflowException for a message
+ * above {@link #MAX_SPAN_BYTES}.
  */
 final class Encoder {
-  private static final InstrumentationScopeInfo MARKER_SCOPE =
-      InstrumentationScopeInfo.create("retrace.visits");
+  static final int MAX_SPAN_BYTES = 4_000_000;
+
   private static final int HAS_IS_REMOTE_FLAG = 0x100;
   private static final int IS_REMOTE_FLAG = 0x200;
+  private static final int TRACE_ID_OFFSET = Records.SPAN_OFFSET + 2; // After its tag and length.
 
-  private final ProtobufWriter writer = new ProtobufWriter();
+  final ProtobufWriter writer = new ProtobufWriter(MAX_SPAN_BYTES);
 
-  /** Returns a request that is valid until the next call. */
-  ByteArrayOutputStream encodeRequest(List<SpanData> spans, Resource process, String records) {
-    Map<Resource, Map<InstrumentationScopeInfo, List<SpanData>>> groups = new IdentityHashMap<>();
-    for (SpanData span : spans) {
-      groups
-          .computeIfAbsent(span.getResource(), key -> new IdentityHashMap<>())
-          .computeIfAbsent(span.getInstrumentationScopeInfo(), key -> new ArrayList<>())
-          .add(span);
-    }
-    writer.reset();
-    groups.forEach(
-        (resource, scopes) -> writeResource(resource, () -> scopes.forEach(this::writeSpans)));
-    writeResource(process, () -> writeScope(MARKER_SCOPE, () -> writeMarker(records)));
-    return writer;
+  /** Leaves a span record in {@link #writer}, except for its header and its source. */
+  void encodeSpan(SpanData span) {
+    writer.size = Records.SPAN_OFFSET;
+    writeSpan(span);
+    System.arraycopy(writer.buffer, TRACE_ID_OFFSET, writer.buffer, Records.HEADER_BYTES, 16);
   }
 
-  private void writeResource(Resource resource, Runnable writeContent) {
-    final int start = writer.startMessage(1);
-    int resourceStart = writer.startMessage(1);
+  Source encodeSource(Resource resource, InstrumentationScopeInfo scope) {
+    writer.size = 0;
+    int start = writer.startMessage(1);
     writeAttributes(1, resource.getAttributes(), 0);
-    writer.endMessage(resourceStart);
-    writeContent.run();
-    writer.writeString(3, resource.getSchemaUrl());
     writer.endMessage(start);
-  }
+    writer.writeString(3, resource.getSchemaUrl());
+    final byte[] resourceFields = writer.toByteArray();
 
-  private void writeScope(InstrumentationScopeInfo scope, Runnable writeContent) {
-    final int start = writer.startMessage(2);
-    final int scopeStart = writer.startMessage(1);
+    writer.size = 0;
+    start = writer.startMessage(1);
     writer.writeString(1, scope.getName());
     writer.writeString(2, scope.getVersion());
     writeAttributes(3, scope.getAttributes(), 0);
-    writer.endMessage(scopeStart);
-    writeContent.run();
+    writer.endMessage(start);
     writer.writeString(3, scope.getSchemaUrl());
-    writer.endMessage(start);
-  }
-
-  private void writeMarker(String records) {
-    final int start = writer.startMessage(2);
-    writer.writeHex(1, "00000000000000000000000000000001");
-    writer.writeHex(2, "0000000000000001");
-    writeKeyValue(9, "retrace.records", records);
-    writer.endMessage(start);
-  }
-
-  private void writeSpans(InstrumentationScopeInfo scope, List<SpanData> spans) {
-    writeScope(scope, () -> spans.forEach(this::writeSpan));
+    return new Source(resource, resourceFields, writer.toByteArray());
   }
 
   private void writeSpan(SpanData span) {
-    final int start = writer.startMessage(2);
     SpanContext parent = span.getParentSpanContext();
     writeContext(span.getSpanContext());
     if (parent.isValid()) {
@@ -103,7 +75,6 @@ final class Encoder {
     writer.writeUnlessZero(3, span.getStatus().getStatusCode().ordinal());
     writer.endMessage(statusStart);
     writeFlags(16, span.getSpanContext(), parent.isRemote());
-    writer.endMessage(start);
   }
 
   private void writeEvent(EventData event) {
@@ -127,8 +98,9 @@ final class Encoder {
     writer.writeHex(2, context.getSpanId());
     if (!context.getTraceState().isEmpty()) {
       StringJoiner members = new StringJoiner(",");
-      context.getTraceState().forEach((key, value) -> members.add(key + "=" + value));
-      writer.writeString(3, members.toString());
+      new SpanState(context.getTraceState()) // It omits the breadcrumb, which a link may have.
+          .forEach((key, value) -> members.add(key + "=" + value));
+      writer.writeString(3, members.length() == 0 ? null : members.toString());
     }
   }
 

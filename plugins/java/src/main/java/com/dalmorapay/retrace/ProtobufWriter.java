@@ -1,60 +1,98 @@
 package com.dalmorapay.retrace;
 
-import java.io.ByteArrayOutputStream;
+import java.nio.BufferOverflowException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** Writes protobuf fields in one pass, for one thread. */
-final class ProtobufWriter extends ByteArrayOutputStream {
+/**
+ * Writes protobuf fields in one pass, for one thread. A method throws BufferOverflowException
+ * instead of passing the size limit.
+ */
+final class ProtobufWriter {
   private static final int VARINT = 0;
   private static final int FIXED64 = 1;
   private static final int LENGTH_DELIMITED = 2;
   private static final int FIXED32 = 5;
   private static final int MAX_HEADER_BYTES = 16; // A tag and one number.
+  private static final int INITIAL_BYTES = 1024;
+
+  byte[] buffer = new byte[INITIAL_BYTES];
+  int size;
+
+  private final int maxBytes;
+
+  ProtobufWriter(int maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
 
   /** Returns the argument for {@link #endMessage}. */
   int startMessage(int field) {
     writeTag(field, LENGTH_DELIMITED, 0);
-    return ++count;
+    return ++size;
   }
 
   /** Writes the length before the content at offset {@code start}, and moves that if needed. */
   void endMessage(int start) {
-    int length = count - start;
-    if (length >= 0x80) {
-      int extraBytes = (31 - Integer.numberOfLeadingZeros(length)) / 7;
-      reserveBytes(extraBytes);
-      System.arraycopy(buf, start, buf, start + extraBytes, length);
+    int length = size - start;
+    if (length < 0x80) {
+      buffer[start - 1] = (byte) length;
+      return;
     }
-    count = start - 1;
+    int extraBytes = (31 - Integer.numberOfLeadingZeros(length)) / 7;
+    reserveBytes(extraBytes);
+    System.arraycopy(buffer, start, buffer, start + extraBytes, length);
+    size = start - 1;
     writeVarint(length);
-    count += length;
+    size += length;
   }
 
   /** Writes nothing if {@code text} is null. */
   void writeString(int field, String text) {
-    if (text != null) {
-      writeByteArray(field, text.getBytes(StandardCharsets.UTF_8));
+    if (text == null) {
+      return;
     }
+    if (text.length() > maxBytes) {
+      throw new BufferOverflowException();
+    }
+    writeByteArray(field, text.getBytes(StandardCharsets.UTF_8));
   }
 
   void writeByteArray(int field, byte[] bytes) {
-    writeTag(field, LENGTH_DELIMITED, bytes.length);
-    writeVarint(bytes.length);
-    System.arraycopy(bytes, 0, buf, count, bytes.length);
-    count += bytes.length;
+    writeTag(field, LENGTH_DELIMITED, 0);
+    writeWithLength(bytes, 0, bytes.length);
+  }
+
+  void writeSlice(int field, byte[] bytes, int offset) {
+    writeTag(field, LENGTH_DELIMITED, 0);
+    writeWithLength(bytes, offset, bytes.length - offset);
+  }
+
+  /** Writes a varint length and that many bytes, with no tag. */
+  void writeWithLength(byte[] bytes, int offset, int length) {
+    reserveBytes(MAX_HEADER_BYTES + length);
+    writeVarint(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
+  }
+
+  /** Appends bytes that are already encoded. */
+  void writeRaw(byte[] bytes, int offset, int length) {
+    reserveBytes(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
   }
 
   /** Writes the bytes that the lower-case hexadecimal {@code digits} encode. */
   void writeHex(int field, String digits) {
-    writeTag(field, LENGTH_DELIMITED, digits.length());
-    writeVarint(digits.length() / 2);
-    for (int index = 0; index < digits.length(); index += 2) {
-      int high = digits.charAt(index);
-      int low = digits.charAt(index + 1);
-      // Only a letter has bit 6 set, and its low four bits are its value less 9.
-      buf[count++] = (byte) ((high + 9 * (high >> 6)) << 4 | (low + 9 * (low >> 6)) & 0xf);
-    }
+    int length = digits.length() / 2;
+    writeTag(field, LENGTH_DELIMITED, length);
+    writeVarint(length);
+    Records.putHex(buffer, size, digits);
+    size += length;
   }
 
   void writeInteger(int field, long value) {
@@ -72,8 +110,9 @@ final class ProtobufWriter extends ByteArrayOutputStream {
   void writeFixed(int field, long value, int byteCount) {
     writeTag(field, byteCount == Long.BYTES ? FIXED64 : FIXED32, 0);
     for (int index = 0; index < byteCount; index++) {
-      buf[count++] = (byte) (value >> 8 * index);
+      buffer[size + index] = (byte) (value >> 8 * index);
     }
+    size += byteCount;
   }
 
   private void writeTag(int field, int wireType, int contentBytes) {
@@ -83,14 +122,21 @@ final class ProtobufWriter extends ByteArrayOutputStream {
 
   private void writeVarint(long value) {
     for (; value >>> 7 != 0; value >>>= 7) {
-      buf[count++] = (byte) (value | 0x80);
+      buffer[size++] = (byte) (value | 0x80);
     }
-    buf[count++] = (byte) value;
+    buffer[size++] = (byte) value;
   }
 
   private void reserveBytes(int byteCount) {
-    if (count + byteCount > buf.length) {
-      buf = Arrays.copyOf(buf, 2 * (count + byteCount));
+    if (byteCount > buffer.length - size) {
+      growBuffer((long) size + byteCount);
     }
+  }
+
+  private void growBuffer(long minBytes) {
+    if (minBytes > maxBytes) {
+      throw new BufferOverflowException();
+    }
+    buffer = Arrays.copyOf(buffer, (int) Math.min(2 * minBytes, maxBytes));
   }
 }

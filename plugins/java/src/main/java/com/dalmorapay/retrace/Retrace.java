@@ -17,7 +17,10 @@ public final class Retrace {
    */
   static final String TRIGGER_FUNCTION_REQUEST = "retrace.trigger.v1";
 
-  /** Maps a name and a trace ID to a code and a message, in types that all class loaders share. */
+  /**
+   * Maps a name and a trace ID to a code, a message and, only for a stored trace, a third element.
+   * All class loaders share these types.
+   */
   static volatile BiFunction<String, String, CompletableFuture<String[]>> triggerFunction;
 
   private Retrace() {}
@@ -37,7 +40,7 @@ public final class Retrace {
     }
     return triggerFunction
         .apply(name, traceId)
-        .thenApply(fields -> new TriggerResult(fields[0], fields[1]));
+        .thenApply(fields -> new TriggerResult(fields[0], fields[1], fields.length > 2));
   }
 
   @SuppressWarnings("unchecked")
@@ -58,6 +61,6 @@ public final class Retrace {
   }
 
   private static CompletableFuture<TriggerResult> createFailure(String code, String message) {
-    return CompletableFuture.completedFuture(new TriggerResult(code, message));
+    return CompletableFuture.completedFuture(new TriggerResult(code, message, false));
   }
 }

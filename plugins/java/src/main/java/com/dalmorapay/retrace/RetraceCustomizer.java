@@ -6,6 +6,8 @@ import io.opentelemetry.sdk.autoconfigure.spi.AutoConfigurationCustomizerProvide
 import io.opentelemetry.sdk.autoconfigure.spi.ConfigProperties;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProviderBuilder;
+import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.util.Collections;
 import java.util.Map;
 import java.util.logging.Logger;
@@ -16,9 +18,10 @@ public final class RetraceCustomizer implements AutoConfigurationCustomizerProvi
   private static final int MIN_SDK_MINOR_VERSION = 34;
 
   private Agent agent;
-  private Exporter exporter; // Null if the plug-in is disabled.
+  private Recorder recorder; // Null if the plug-in is disabled.
   private BreadcrumbPropagator propagator;
   private Resource resource;
+  private Path socketPath;
 
   /** Runs last, so that it wraps the samplers and propagators of other extensions. */
   @Override
@@ -39,14 +42,14 @@ public final class RetraceCustomizer implements AutoConfigurationCustomizerProvi
         .addResourceCustomizer((configured, config) -> resource = configured)
         .addPropagatorCustomizer(
             (configured, config) ->
-                exporter == null ? configured : propagator.addDelegate(configured))
+                recorder == null ? configured : propagator.addDelegate(configured))
         .addSamplerCustomizer(
-            (sampler, config) -> exporter == null ? sampler : new RecordingSampler(sampler))
+            (sampler, config) -> recorder == null ? sampler : new RecordingSampler(sampler))
         .addSpanExporterCustomizer(
             (stock, config) ->
-                exporter == null ? stock : DuplicateFilter.wrapExporter(stock, agent))
+                recorder == null ? stock : DuplicateFilter.wrapExporter(stock, agent))
         .addTracerProviderCustomizer(
-            (builder, config) -> exporter == null ? builder : addProcessor(builder));
+            (builder, config) -> recorder == null ? builder : addProcessor(builder));
   }
 
   /** Also accepts an unknown version, as in a repackaged application with no version file. */
@@ -62,11 +65,11 @@ public final class RetraceCustomizer implements AutoConfigurationCustomizerProvi
     Logger.getLogger(RetraceCustomizer.class.getName()).severe("Retrace is disabled: " + cause);
   }
 
-  /** Creates the exporter. It overrides no property. */
+  /** Creates the recorder. It overrides no property. */
   private Map<String, String> readConfig(ConfigProperties config) {
     try {
       if (!config.getBoolean("otel.sdk.disabled", false)) {
-        createExporter(config);
+        createRecorder(config);
       }
     } catch (IllegalArgumentException e) {
       logDisabled(e.getMessage());
@@ -74,22 +77,33 @@ public final class RetraceCustomizer implements AutoConfigurationCustomizerProvi
     return Collections.emptyMap();
   }
 
-  private void createExporter(ConfigProperties config) {
+  private void createRecorder(ConfigProperties config) {
     String url = getString(config, "retrace.agent.url", "http://127.0.0.1:4318");
     agent = new Agent(url, getString(config, "retrace.agent.token", ""));
-    String size = getString(config, "retrace.max.queue.size", "16384");
-    if (!size.matches("[1-9][0-9]{0,7}")) {
+    String size = getString(config, "retrace.max.queue.size", "");
+    if (!size.matches("([1-9][0-9]{0,7})?")) {
       throw new IllegalArgumentException(
           "RETRACE_MAX_QUEUE_SIZE=\"" + size + "\" is not an integer from 1 to 99999999");
     }
-    exporter = new Exporter(agent, Integer.parseInt(size));
-    propagator = new BreadcrumbPropagator(agent, exporter);
+    socketPath = Paths.get(getString(config, "retrace.socket", "/run/retrace/agent.sock"));
+    Backlog backlog = new Backlog(size.isEmpty() ? 0 : Integer.parseInt(size));
+    recorder = new Recorder(agent, backlog, new Presence(socketPath));
+    propagator = new BreadcrumbPropagator(agent, recorder);
   }
 
   private SdkTracerProviderBuilder addProcessor(SdkTracerProviderBuilder builder) {
-    exporter.startThread(resource);
-    Retrace.triggerFunction = new TriggerClient(agent, exporter)::submitTrigger;
-    return builder.addSpanProcessor(new VisitProcessor(exporter));
+    String service = resource.getAttribute(AttributeKey.stringKey("service.name"));
+    QueueClient queue = new QueueClient(agent, recorder, socketPath, String.valueOf(service));
+    Exporter exporter = new Exporter(agent, recorder, resource);
+    Runnable runTransports =
+        () -> {
+          String cause = queue.runWhileUsable();
+          recorder.log.logInfo("uses OTLP to " + agent.url + ", which costs more: " + cause);
+          exporter.runLoop();
+        };
+    Threads.createDaemonThread("retrace-export", runTransports).start();
+    Retrace.triggerFunction = new TriggerClient(agent, recorder, queue.triggers)::submitTrigger;
+    return builder.addSpanProcessor(new VisitProcessor(recorder));
   }
 
   private static String getString(ConfigProperties config, String name, String defaultValue) {

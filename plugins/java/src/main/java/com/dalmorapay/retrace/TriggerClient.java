@@ -1,12 +1,14 @@
 package com.dalmorapay.retrace;
 
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
-import java.io.ByteArrayOutputStream;
+import io.opentelemetry.api.trace.SpanId;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -16,7 +18,8 @@ final class TriggerClient {
   private static final int THREAD_COUNT = 32;
 
   private final Agent agent;
-  private final Exporter exporter;
+  private final Recorder recorder;
+  private final QueueTriggers queue;
   private final ThreadPoolExecutor pool =
       new ThreadPoolExecutor(
           THREAD_COUNT,
@@ -24,11 +27,12 @@ final class TriggerClient {
           1,
           TimeUnit.MINUTES,
           new ArrayBlockingQueue<>(MAX_PENDING_TRIGGERS - THREAD_COUNT),
-          task -> Exporter.createDaemonThread("retrace-trigger", task));
+          task -> Threads.createDaemonThread("retrace-trigger", task));
 
-  TriggerClient(Agent agent, Exporter exporter) {
+  TriggerClient(Agent agent, Recorder recorder, QueueTriggers queue) {
     this.agent = agent;
-    this.exporter = exporter;
+    this.recorder = recorder;
+    this.queue = queue;
     pool.allowCoreThreadTimeOut(true);
   }
 
@@ -48,17 +52,32 @@ final class TriggerClient {
     if (queuedMillis > AgentConnection.REQUEST_TIMEOUT_MILLIS) {
       return new String[] {"overloaded", "the trigger was queued for " + queuedMillis + " ms"};
     }
-    exporter.awaitFlush();
+    recorder.awaitFlush();
+    long triggerId = ThreadLocalRandom.current().nextLong() | 1;
+    try {
+      String[] result = queue.sendTrigger(name, traceId, triggerId);
+      return result == null ? postTrigger(name, traceId, SpanId.fromLong(triggerId)) : result;
+    } catch (InterruptedException e) {
+      return new String[] {"unavailable", "the trigger's thread was interrupted"};
+    }
+  }
+
+  static String[] createAcceptance(boolean isStored) {
+    return isStored ? new String[] {"accepted", "", "stored"} : new String[] {"accepted", ""};
+  }
+
+  private String[] postTrigger(String name, String traceId, String triggerId) {
     JsonObject request = new JsonObject();
     request.addProperty("trace_id", traceId);
     request.addProperty("name", name);
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    request.addProperty("trigger_id", triggerId);
     try (AgentConnection connection = new AgentConnection(agent)) {
-      body.write(request.toString().getBytes(StandardCharsets.UTF_8));
+      byte[] body = request.toString().getBytes(StandardCharsets.UTF_8);
       AgentConnection.Response response =
-          connection.postBody("/api/v1/triggers", "application/json", body);
+          connection.postBody("/api/v1/triggers", "application/json", body, body.length);
       if (response.status == 202) {
-        return new String[] {"accepted", ""};
+        JsonElement stored = response.body.isEmpty() ? null : response.parseJson().get("stored");
+        return createAcceptance(stored != null && stored.getAsBoolean());
       }
       JsonObject error = response.parseJson().getAsJsonObject("error");
       return new String[] {error.get("code").getAsString(), error.get("message").getAsString()};

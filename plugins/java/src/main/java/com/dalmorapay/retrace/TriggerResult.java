@@ -4,8 +4,10 @@ package com.dalmorapay.retrace;
 public final class TriggerResult {
   private final String code;
   private final String message;
+  private final boolean isStored;
 
-  TriggerResult(String code, String message) {
+  TriggerResult(String code, String message, boolean isStored) {
+    this.isStored = isStored;
     this.code = code;
     this.message = message;
   }
@@ -13,6 +15,11 @@ public final class TriggerResult {
   /** Reports whether the trigger is durable. */
   public boolean isAccepted() {
     return code.equals("accepted");
+  }
+
+  /** Reports whether the spans that the agents held at the trigger are durable too. */
+  public boolean isStored() {
+    return isStored;
   }
 
   /** Returns "accepted", or an error code of the HTTP API such as "overloaded" or "unavailable". */

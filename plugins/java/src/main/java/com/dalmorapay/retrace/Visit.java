@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * docs/formats/counted-visits.md. Its monitor also guards the state of its spans.
  */
 final class Visit {
-  private final Exporter exporter;
+  private final Recorder recorder;
   private final String traceId;
   private final String fields; // TRACE VISIT PARENT KIND
   private final String breadcrumb; // With a leading space, or empty.
@@ -18,8 +18,8 @@ final class Visit {
   private int spanCount;
   private int callCount;
 
-  Visit(Exporter exporter, String traceId, String visitId, SpanContext parent, SpanKind kind) {
-    this.exporter = exporter;
+  Visit(Recorder recorder, String traceId, String visitId, SpanContext parent, SpanKind kind) {
+    this.recorder = recorder;
     this.traceId = traceId;
     String parentId = SpanState.find(parent) == null ? parent.getSpanId() : "local";
     fields =
@@ -38,7 +38,7 @@ final class Visit {
   }
 
   void writeStart() {
-    exporter.addRecord("S " + fields + breadcrumb);
+    recorder.announceVisit("S " + fields + breadcrumb);
   }
 
   /** Reports, once, whether {@code span} is a producer that has ended with no injection. */
@@ -50,8 +50,8 @@ final class Visit {
 
   /** Writes nothing once the SDK may have skipped spans, because the counts then prove nothing. */
   void writeEnd() {
-    if (!exporter.isSdkStopped) {
-      exporter.addRecord("E " + fields + " " + spanCount + " " + callCount + breadcrumb);
+    if (!recorder.isSdkStopped) {
+      recorder.addLine("E " + fields + " " + spanCount + " " + callCount + breadcrumb);
     }
   }
 
@@ -82,7 +82,7 @@ final class Visit {
     spanCount++;
     if (--openCount == 0) {
       writeEnd();
-      exporter.openVisitCount.decrement();
+      recorder.openVisitCount.decrement();
     }
   }
 
@@ -111,7 +111,7 @@ final class Visit {
           reusedId = ancestor.callId;
         } else { // A callee of the earlier call must not stand for this one.
           String earlier = String.join(":", "2", ancestor.spanId, ancestor.callId, token);
-          exporter.addRecord(
+          recorder.announceVisit(
               String.join(" ", "E", traceId, generateId(), ancestor.spanId, "2 0 0", earlier));
         }
       }
@@ -129,7 +129,7 @@ final class Visit {
       callId = generateId();
       callCount++;
     }
-    exporter.addRecord(String.join(" ", "C", traceId, callId, spanId, formatKind(kind)));
+    recorder.addLine(String.join(" ", "C", traceId, callId, spanId, formatKind(kind)));
     return callId;
   }
 }

@@ -11,15 +11,15 @@ import io.opentelemetry.sdk.trace.data.LinkData;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import java.util.concurrent.locks.LockSupport;
 
-/** Groups spans into visits, and queues them for export. */
+/** Groups spans into visits, and records both. */
 final class VisitProcessor implements SpanProcessor {
   private static final long POLL_INTERVAL_NANOS = 10_000_000;
   private static final String STOCK_SCOPE_PREFIX = "io.opentelemetry.";
 
-  private final Exporter exporter;
+  private final Recorder recorder;
 
-  VisitProcessor(Exporter exporter) {
-    this.exporter = exporter;
+  VisitProcessor(Recorder recorder) {
+    this.recorder = recorder;
   }
 
   @Override
@@ -36,7 +36,8 @@ final class VisitProcessor implements SpanProcessor {
   public void onStart(Context parentContext, ReadWriteSpan span) {
     SpanContext context = span.getSpanContext();
     if (!(context.getTraceState() instanceof SpanState)) {
-      exporter.logWarning("records nothing: its sampler was replaced; use addSamplerCustomizer");
+      recorder.log.logWarning(
+          "records nothing: its sampler was replaced; use addSamplerCustomizer");
       return;
     }
     SpanState state = (SpanState) context.getTraceState();
@@ -47,9 +48,9 @@ final class VisitProcessor implements SpanProcessor {
     SpanContext parent = span.getParentSpanContext();
     SpanState parentState = SpanState.find(parent);
     if (parentState == null || !parentState.visit.addSpan(state, parentState)) {
-      state.visit = new Visit(exporter, context.getTraceId(), state.spanId, parent, state.kind);
+      state.visit = new Visit(recorder, context.getTraceId(), state.spanId, parent, state.kind);
       state.visit.writeStart();
-      exporter.openVisitCount.increment();
+      recorder.openVisitCount.increment();
     }
     boolean isCallee = parentState != null && state.kind != SpanKind.INTERNAL;
     if (isCallee && parentState.visit.claimLocalMessage(parentState)) {
@@ -67,7 +68,7 @@ final class VisitProcessor implements SpanProcessor {
     for (LinkData link : data.getLinks()) {
       recordLink(link.getSpanContext(), data);
     }
-    exporter.addSpan(data);
+    recorder.addSpan(data);
     state.visit.endSpan(state);
   }
 
@@ -86,25 +87,25 @@ final class VisitProcessor implements SpanProcessor {
     if (breadcrumb == null && !caller.isRemote()) {
       breadcrumb = BreadcrumbPropagator.formatWithoutHost(caller.getSpanId(), caller.getSpanId());
     }
-    exporter.addRecord(
+    recorder.announceVisit(
         String.join(" ", "E", caller.getTraceId(), Visit.generateId(), caller.getSpanId(), "5 0 0")
             + (breadcrumb == null ? "" : " " + breadcrumb));
   }
 
   @Override
   public CompletableResultCode forceFlush() {
-    return exporter.flushWithTimeout();
+    return recorder.flushWithTimeout();
   }
 
   /** The SDK starts no span after this has returned, so it first waits for running requests. */
   @Override
   public CompletableResultCode shutdown() {
-    long deadlineMillis = Exporter.readClockMillis() + Exporter.FLUSH_TIMEOUT_MILLIS;
-    while (exporter.openVisitCount.sum() > 0 && Exporter.readClockMillis() < deadlineMillis) {
+    long deadlineMillis = Threads.readClockMillis() + Recorder.FLUSH_TIMEOUT_MILLIS;
+    while (recorder.openVisitCount.sum() > 0 && Threads.readClockMillis() < deadlineMillis) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
-    exporter.isSdkStopped = true;
-    return exporter.flushBeforeExit()
+    recorder.isSdkStopped = true;
+    return recorder.flushBeforeExit()
         ? CompletableResultCode.ofSuccess()
         : CompletableResultCode.ofFailure();
   }
