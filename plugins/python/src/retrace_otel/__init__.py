@@ -26,7 +26,6 @@ def install() -> None:
         return
     try:
         _check_version("opentelemetry-sdk")
-        _check_version("opentelemetry-exporter-otlp-proto-common")
         from retrace_otel._plugin import attach_plugin
 
         _submit_trigger = attach_plugin().submit_trigger

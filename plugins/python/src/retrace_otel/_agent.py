@@ -2,14 +2,20 @@
 
 import http.client
 import json
+import math
+import os
 import re
+import threading
+import time
 from collections.abc import Mapping
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 REQUEST_TIMEOUT_S = 12.0  # The agent answers within 10 s.
 REQUEST_ERRORS = (OSError, http.client.HTTPException)
 FLUSH_TIMEOUT_S = 2.0
+SETTINGS_INTERVAL_S = 5.0
 MAX_RETRY_AFTER_S = 60
 
 
@@ -20,27 +26,43 @@ class Agent:
     host: str
     port: int
     bearer_token: str
-    max_queue_size: int
+    max_queue_size: int  # Zero selects the default.
+    socket_path: str
     token: str = ""
     external_addresses: re.Pattern[str] | None = None
     grpc_port: int | None = None  # None unless the latest peer was an agent.
     is_foreign: bool = False  # The latest peer did not prove that it is an agent.
+    has_queue: bool = False  # The socket supplies token and external_addresses.
+    next_identity_time: float = math.inf
 
     def load_settings(self, status: int, body: bytes) -> None:
         """Raise ConnectionError unless the response is that of an agent."""
         if status >= 500:
             raise ConnectionError(f"status {status}")
+        self.next_identity_time = time.monotonic() + SETTINGS_INTERVAL_S
         try:
             fields = json.loads(body)
-            self.external_addresses = re.compile(fields["external_addresses"]) if fields["external_addresses"] else None
-            self.token, self.grpc_port = str(fields["token"]), int(fields.get("grpc_port", 0))
-            self.is_foreign = False
+            propagation = _parse_propagation(fields)
+            if not self.has_queue:
+                self.external_addresses, self.token = propagation
+            self.grpc_port, self.is_foreign = int(fields.get("grpc_port", 0)), False
         except (KeyError, TypeError, ValueError, re.error):
-            self.token, self.grpc_port, self.is_foreign = "", None, True
+            self.grpc_port, self.is_foreign = None, True
+            if not self.has_queue:
+                self.token = ""
             raise ConnectionError(
                 "the peer is not a Retrace agent, or refuses RETRACE_AGENT_TOKEN: "
                 f"GET /api/v1/propagation has status {status}"
             ) from None
+
+    def load_propagation(self, fields: Mapping[str, str]) -> None:
+        """Take a message of the socket. A restarting agent first sends one with no token."""
+        if fields["token"]:
+            self.external_addresses, self.token = _parse_propagation(fields)
+
+
+def _parse_propagation(fields: Mapping[str, str]) -> tuple[re.Pattern[str] | None, str]:
+    return re.compile(fields["external_addresses"]) if fields["external_addresses"] else None, str(fields["token"])
 
 
 def parse_address(url: str) -> tuple[str, int]:
@@ -58,13 +80,14 @@ def read_config(environment: Mapping[str, str]) -> Agent:
     host, port = parse_address(url)
     if not host or not url.lower().startswith("http://"):
         raise ValueError(f'RETRACE_AGENT_URL="{url}" is not of the form http://HOST:PORT')
-    size = environment.get("RETRACE_MAX_QUEUE_SIZE", "").strip() or "16384"
-    if not re.fullmatch("[1-9][0-9]{0,7}", size):
+    size = environment.get("RETRACE_MAX_QUEUE_SIZE", "").strip()
+    if not re.fullmatch("([1-9][0-9]{0,7})?", size):
         raise ValueError(f'RETRACE_MAX_QUEUE_SIZE="{size}" is not an integer from 1 to 99999999')
     token = environment.get("RETRACE_AGENT_TOKEN", "").strip()
     if not re.fullmatch("[!-~]*", token):
         raise ValueError("RETRACE_AGENT_TOKEN is not one word of printable ASCII")
-    return Agent(host, port, token, int(size))
+    socket_path = environment.get("RETRACE_SOCKET", "").strip() or "/run/retrace/agent.sock"
+    return Agent(host, port, token, int(size or 0), os.path.abspath(socket_path))
 
 
 class AgentConnection:
@@ -107,3 +130,21 @@ class AgentConnection:
 
     def close(self) -> None:
         self._connection.close()
+
+
+def fetch_identity(agent: Agent) -> bool:
+    """Report whether an agent answers at the HTTP address."""
+    try:
+        with closing(AgentConnection(agent)) as connection:
+            connection.fetch_settings()
+    except REQUEST_ERRORS:
+        return False
+    return True
+
+
+def refresh_stale_identity(agent: Agent) -> None:
+    """Ask in the background who listens at the HTTP address, which only the OTLP exporter polls."""
+    if agent.has_queue and time.monotonic() >= agent.next_identity_time:
+        agent.next_identity_time = time.monotonic() + SETTINGS_INTERVAL_S
+        with suppress(RuntimeError):  # The interpreter is exiting.
+            threading.Thread(target=fetch_identity, args=[agent], name="retrace-identity", daemon=True).start()

@@ -3,14 +3,21 @@
 import socket
 import time
 from collections.abc import Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from typing import Any
 
 from opentelemetry.sdk.trace import ReadableSpan
 from opentelemetry.sdk.trace.export import SpanExportResult
 
-from retrace_otel._agent import FLUSH_TIMEOUT_S, REQUEST_ERRORS, Agent, AgentConnection, parse_address
-from retrace_otel._exporter import EXPORT_INTERVAL_S, SETTINGS_INTERVAL_S
+from retrace_otel._agent import (
+    FLUSH_TIMEOUT_S,
+    SETTINGS_INTERVAL_S,
+    Agent,
+    fetch_identity,
+    parse_address,
+    refresh_stale_identity,
+)
+from retrace_otel._exporter import EXPORT_INTERVAL_S
 from retrace_otel._visits import is_counted, recent_spans
 
 _CONNECT_TIMEOUT_S = 8.0  # About as long as a stock exporter retries.
@@ -65,6 +72,7 @@ class _Endpoint:
         A batch waits for the first connection here, because the stock exporter's retry could reach a starting agent.
         """
         agent = self._agent
+        refresh_stale_identity(agent)
         if agent.is_foreign or (self._is_grpc and agent.grpc_port not in (None, self._address[1])):
             return None
         if not self._is_grpc and agent.grpc_port is not None:
@@ -93,8 +101,7 @@ class _Endpoint:
                 return False
             self._is_agent = bool(self._is_agent)
         if self._is_agent and self._agent.grpc_port is None:
-            with closing(AgentConnection(self._agent)) as settings_connection, suppress(*REQUEST_ERRORS):
-                settings_connection.fetch_settings()
+            fetch_identity(self._agent)
         self._next_probe_time = time.monotonic() + SETTINGS_INTERVAL_S
         return True
 

@@ -34,7 +34,7 @@ def has_unhandled_fork() -> bool:
 def detect_fork() -> None:
     """Run the handlers, unless they have run in this process."""
     global _handled_process_id
-    if has_unhandled_fork() and not is_uwsgi_parent():
+    if os.getpid() != _handled_process_id and not is_uwsgi_parent():
         with _locks.setdefault(os.getpid(), threading.Lock()):
             if has_unhandled_fork():
                 for handler in _handlers:

@@ -17,9 +17,9 @@ class InheritedVisits:
     def put_record(self, fields: str, breadcrumb: str) -> None:
         """Store the S record of a child. A slot is not overwritten while the parent may read it."""
         if (index := self.find_free_slot()) >= 0:
-            line = f"S {fields}{breadcrumb}\n".encode()
+            line = f"S {fields}{breadcrumb}".encode()
             if len(line) > _SLOT_BYTES:  # The breadcrumb is invalid.
-                line = f"S {fields}\n".encode()
+                line = f"S {fields}".encode()
             offset = _SLOT_COUNT + index * _SLOT_BYTES
             self._memory[offset : offset + _SLOT_BYTES] = line.ljust(_SLOT_BYTES)
             self._memory[index] = 1

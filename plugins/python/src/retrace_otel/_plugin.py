@@ -13,6 +13,7 @@ from retrace_otel._exporter import Exporter
 from retrace_otel._propagator import BreadcrumbPropagator
 from retrace_otel._requests import observe_requests
 from retrace_otel._sampler import RecordingSampler
+from retrace_otel._tracer import install_tracer
 from retrace_otel._trigger import TriggerClient
 from retrace_otel._visits import VisitProcessor
 
@@ -27,6 +28,7 @@ def attach_plugin() -> TriggerClient:
     processor = VisitProcessor(exporter)
     _wrap_samplers(provider)
     provider.add_span_processor(processor)
+    install_tracer(provider, processor)
     _wrap_propagators(processor, agent)
     observe_requests(processor, agent)
     return TriggerClient(agent, exporter)

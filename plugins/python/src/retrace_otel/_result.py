@@ -10,6 +10,7 @@ class TriggerResult:
 
     code: str
     message: str = ""
+    stored: bool = False  # The spans that the agents held at the trigger are durable too.
 
     @property
     def accepted(self) -> bool:

@@ -13,7 +13,7 @@ from retrace_otel._visits import TRACE_STATE_KEY, sampled_links
 
 class RecordingSampler(Sampler):
     def __init__(self, delegate: Sampler) -> None:
-        self._delegate = delegate
+        self.delegate = delegate
 
     def should_sample(
         self,
@@ -26,7 +26,7 @@ class RecordingSampler(Sampler):
         *args: Any,
         **kwargs: Any,
     ) -> SamplingResult:
-        result = self._delegate.should_sample(parent_context, trace_id, name, kind, attributes, links, *args, **kwargs)
+        result = self.delegate.should_sample(parent_context, trace_id, name, kind, attributes, links, *args, **kwargs)
         sampled_links.links = tuple(links) if links and isinstance(links, Sequence) else ()
         state = result.trace_state
         if state and TRACE_STATE_KEY in state:
@@ -36,4 +36,4 @@ class RecordingSampler(Sampler):
         return result if state is result.trace_state else SamplingResult(result.decision, result.attributes, state)
 
     def get_description(self) -> str:
-        return f"Retrace{{{self._delegate.get_description()}}}"
+        return f"Retrace{{{self.delegate.get_description()}}}"

@@ -1,6 +1,7 @@
 """Submits triggers to the agent from a bounded pool of threads."""
 
 import json
+import os
 import threading
 import time
 from collections import deque
@@ -17,6 +18,8 @@ from retrace_otel._result import TriggerResult, create_failure
 MAX_PENDING_TRIGGERS = 1024
 THREAD_COUNT = 32
 
+_Request = tuple[str, str]  # A name and a trace ID.
+
 
 class TriggerClient:
     def __init__(self, agent: Agent, exporter: Exporter) -> None:
@@ -27,7 +30,7 @@ class TriggerClient:
 
     def _reset_pool(self) -> None:
         self._lock = threading.RLock()  # A signal handler can trigger while the lock is held.
-        self._queue: deque[tuple[Future[TriggerResult], bytes, float]] = deque()
+        self._queue: deque[tuple[Future[TriggerResult], _Request, float]] = deque()
         self._thread_count = 0
 
     def submit_trigger(self, name: str, trace_id: str | None) -> Future[TriggerResult]:
@@ -37,9 +40,8 @@ class TriggerClient:
                 return create_failure("invalid", "trace_id is None and there is no current span")
             trace_id = trace.format_trace_id(context.trace_id)
         detect_fork()
-        body = json.dumps({"trace_id": trace_id, "name": name}).encode()
         future: Future[TriggerResult] = Future()
-        item = future, body, time.monotonic() + REQUEST_TIMEOUT_S
+        item = future, (name, trace_id), time.monotonic() + REQUEST_TIMEOUT_S
         with self._lock:
             if len(self._queue) + self._thread_count >= MAX_PENDING_TRIGGERS:
                 return create_failure("overloaded", f"{MAX_PENDING_TRIGGERS} triggers of this process are pending")
@@ -54,7 +56,11 @@ class TriggerClient:
         return future
 
     def _send_triggers(
-        self, future: Future[TriggerResult], body: bytes, start_deadline: float, failure: TriggerResult | None = None
+        self,
+        future: Future[TriggerResult],
+        request: _Request,
+        start_deadline: float,
+        failure: TriggerResult | None = None,
     ) -> None:
         """Send one trigger and then the queued ones, or end them with `failure`.
 
@@ -62,22 +68,26 @@ class TriggerClient:
         """
         while True:
             if future.set_running_or_notify_cancel():
-                future.set_result(failure or self._send_trigger(body, start_deadline))
+                future.set_result(failure or self._send_trigger(request, start_deadline))
             with self._lock:
                 if not self._queue:
                     self._thread_count -= 1
                     return
-                future, body, start_deadline = self._queue.popleft()
+                future, request, start_deadline = self._queue.popleft()
 
-    def _send_trigger(self, body: bytes, start_deadline: float) -> TriggerResult:
+    def _send_trigger(self, request: _Request, start_deadline: float) -> TriggerResult:
         if time.monotonic() > start_deadline:
             return TriggerResult("overloaded", f"the trigger was queued for more than {REQUEST_TIMEOUT_S:.0f} s")
         self._exporter.flush()
         try:
+            trigger_id = int.from_bytes(os.urandom(8), "big") | 1
+            if result := self._exporter.queue.send_trigger(*request, trigger_id):
+                return result
+            body = json.dumps({"name": request[0], "trace_id": request[1], "trigger_id": f"{trigger_id:016x}"})
             with closing(AgentConnection(self._agent)) as connection:
-                status, response = connection.post_body("/api/v1/triggers", body, "application/json")
+                status, response = connection.post_body("/api/v1/triggers", body.encode(), "application/json")
             if status == 202:
-                return TriggerResult("accepted")
+                return TriggerResult("accepted", stored=json.loads(response or "{}").get("stored") is True)
             fields = json.loads(response)["error"]
             return TriggerResult(fields["code"], fields["message"])
         except Exception as error:  # The future must get a result.

@@ -161,25 +161,29 @@ class VisitProcessor(SpanProcessor):
         register_fork_handler(self._reset_process_state)
 
     def _reset_process_state(self) -> None:
-        self._lock = threading.RLock()  # A finalizer or signal handler can end a span while the lock is held.
+        self._recorder = self._exporter.recorder
+        self.lock = self._recorder.lock
         self._random = random.Random()
 
     def _generate_id(self) -> str:
         return f"{self._random.getrandbits(64) or 1:016x}"
 
     def on_start(self, span: Span, parent_context: Context | None = None) -> None:
+        self.start_span(span, sampled_links.__dict__.pop("links", ()))
+
+    def start_span(self, span: Any, links: Sequence[Link]) -> None:
         detect_fork()
-        context, parent, kind = span.context, span.parent, _KINDS.index(span.kind)
+        context, parent, kind = span._context, span._parent, _KINDS.index(span._kind)
         parent_state: _SpanState | None = parent.__dict__.get(_STATE_KEY) if parent else None
-        with self._lock:
-            if parent_state and parent_state.visit.open_count and parent_state.visit.lock is self._lock:
+        with self.lock:
+            if parent_state and parent_state.visit.open_count and parent_state.visit.lock is self.lock:
                 visit = parent_state.visit
                 ancestor = parent_state.ancestor if parent_state.kind == INTERNAL else parent_state
                 if ancestor and ancestor.is_open and kind != INTERNAL:
                     ancestor.is_covered = True
             else:
                 visit, ancestor = self._start_visit(context, f"{context.span_id:016x}", parent, kind), None
-                if parent_state and parent_state.visit.lock is not self._lock:
+                if parent_state and parent_state.visit.lock is not self.lock:
                     visit.parent_visits = parent_state.visit.child_visits
                     visit.parent_visits.put_record(visit.fields, visit.breadcrumb)
                 elif self._exporter.parent_visits and not self._exporter.is_attachment_confirmed:
@@ -190,39 +194,47 @@ class VisitProcessor(SpanProcessor):
         state = context.__dict__[_STATE_KEY] = _SpanState(visit, kind, ancestor)
         if recent_spans.is_enabled:  # An earlier processor may export its copy before on_end.
             recent_spans.add_span(context)
-        state.initial_links = sampled_links.__dict__.pop("links", ())
+        state.initial_links = links
         if kind == CONSUMER:
             _track_added_links(span, state)
         elif kind == PRODUCER and (scope := span.instrumentation_scope):
             state.is_pika_publish = scope.name.startswith(_PIKA_SCOPE_PREFIX)
 
     def on_end(self, span: ReadableSpan) -> None:
-        context = span.context
+        detect_fork()  # A child must not write to the queue of its parent.
+        with self.lock:
+            ended_visit = self.end_span(span, has_links=True)
+        if ended_visit:
+            self.finish_visit(ended_visit)
+
+    def end_span(self, span: Any, has_links: bool) -> _Visit | None:
+        """Record `span`, and return its visit if that has ended. The caller holds `lock`."""
+        context = span._context
         state: _SpanState | None = context.__dict__.get(_STATE_KEY)
-        if state is None or state.visit.lock is not self._lock:
-            return
+        if state is None or state.visit.lock is not self.lock:
+            return None
         if recent_spans.is_enabled:  # The entry from the start of a long span may be gone.
             recent_spans.add_span(context)
         visit = state.visit
-        links, initial_links, state.initial_links = span.links, state.initial_links, ()
-        if span.dropped_links:
-            links = list({id(link.context): link for link in (*initial_links, *links) if link}.values())
-        for link in links:
-            self._record_link(link.context, state.kind)
-        self._exporter.add_span(span)
-        with self._lock:
-            state.is_open = False
-            if state.kind != INTERNAL:
-                state.ancestor = None  # A chain of jobs would keep every earlier state alive.
+        if has_links:
+            self._record_links(span, state)
+        self._recorder.add_span(span)
+        state.is_open = False
+        if state.kind != INTERNAL:
+            state.ancestor = None  # A chain of jobs would keep every earlier state alive.
             if not state.is_covered and state.kind in (CLIENT, PRODUCER):
                 visit.call_count += 1
                 span_id = f"{context.span_id:016x}"
                 self._write_call(visit, span_id if state.kind == PRODUCER else self._generate_id(), span_id, state.kind)
-            visit.span_count += 1
-            visit.open_count -= 1
-            if visit.open_count:
-                return
-            self._end_visit(visit)
+        visit.span_count += 1
+        visit.open_count -= 1
+        if visit.open_count:
+            return None
+        self._end_visit(visit)
+        return visit
+
+    def finish_visit(self, visit: _Visit) -> None:
+        """Follow the result of `end_span`, without `lock`."""
         if visit.parent_visits:
             self._exporter.flush_inherited_visit(visit.parent_visits)
 
@@ -234,8 +246,8 @@ class VisitProcessor(SpanProcessor):
         detect_fork()
         state: _SpanState | None = context.__dict__.get(_STATE_KEY)
         kind = state.kind if state else INTERNAL
-        with self._lock:
-            if state and state.visit.open_count and state.visit.lock is self._lock:
+        with self.lock:
+            if state and state.visit.open_count and state.visit.lock is self.lock:
                 call_id, state.span_id = self._assign_call_id(state, carrier, token), span_id
                 self._write_call(state.visit, call_id, span_id, kind)
             else:
@@ -253,8 +265,8 @@ class VisitProcessor(SpanProcessor):
         state: _SpanState | None = context.__dict__.get(_STATE_KEY)
         if state is None or state.kind != CLIENT or not state.call_id or state.call_id.encode() not in head:
             return
-        with self._lock:
-            if not state.is_open or state.visit.lock is not self._lock:
+        with self.lock:
+            if not state.is_open or state.visit.lock is not self.lock:
                 return
             state.request_count += 1
             if state.sent_call_id == state.call_id or state.marker_count:
@@ -293,9 +305,14 @@ class VisitProcessor(SpanProcessor):
             state.is_covered = True
             self._acknowledge_call(context, "")
 
-    def _record_link(self, link: SpanContext | None, kind: int) -> None:
-        if link and link.is_valid and ((breadcrumb := _get_breadcrumb(link)) or kind == CONSUMER):
-            self._acknowledge_call(link, breadcrumb)
+    def _record_links(self, span: ReadableSpan, state: _SpanState) -> None:
+        links, initial_links, state.initial_links = span.links, state.initial_links, ()
+        if span.dropped_links:
+            links = list({id(link.context): link for link in (*initial_links, *links) if link}.values())
+        for link in links:
+            caller = link.context
+            if caller and caller.is_valid and ((breadcrumb := _get_breadcrumb(caller)) or state.kind == CONSUMER):
+                self._acknowledge_call(caller, breadcrumb)
 
     def _acknowledge_call(self, caller: SpanContext, breadcrumb: str) -> None:
         span_id = f"{caller.span_id:016x}"
@@ -304,7 +321,7 @@ class VisitProcessor(SpanProcessor):
         self._write_empty_visit(f"{caller.trace_id:032x}", span_id, CONSUMER, breadcrumb)
 
     def _write_empty_visit(self, trace_id: str, parent_id: str, kind: int, breadcrumb: str) -> None:
-        self._exporter.add_record(f"E {trace_id} {self._generate_id()} {parent_id} {kind} 0 0{breadcrumb}\n")
+        self._recorder.announce_visit(f"E {trace_id} {self._generate_id()} {parent_id} {kind} 0 0{breadcrumb}")
 
     def _start_visit(self, context: SpanContext, visit_id: str, parent: SpanContext | None, kind: int) -> _Visit:
         if parent is None:
@@ -318,17 +335,17 @@ class VisitProcessor(SpanProcessor):
             trace_id,
             f"{trace_id} {visit_id} {parent_id} {kind}",
             breadcrumb,
-            self._lock,
+            self.lock,
             self._exporter.inherited_visits,
         )
-        self._exporter.add_record(f"S {visit.fields}{breadcrumb}\n")
+        self._recorder.announce_visit(f"S {visit.fields}{breadcrumb}")
         return visit
 
     def _write_call(self, visit: _Visit, call_id: str, span_id: str, kind: int) -> None:
-        self._exporter.add_record(f"C {visit.trace_id} {call_id} {span_id} {kind}\n")
+        self._recorder.add_line(f"C {visit.trace_id} {call_id} {span_id} {kind}")
 
     def _end_visit(self, visit: _Visit) -> None:
-        self._exporter.add_record(f"E {visit.fields} {visit.span_count} {visit.call_count}{visit.breadcrumb}\n")
+        self._recorder.add_line(f"E {visit.fields} {visit.span_count} {visit.call_count}{visit.breadcrumb}")
 
     def force_flush(self, timeout_millis: int = 30000) -> bool:
         """Return True also after a timeout: the SDK would skip the service's later processors."""

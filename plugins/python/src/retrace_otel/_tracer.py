@@ -1,0 +1,221 @@
+"""The plug-in's own tracer, for the spans that no other processor would use.
+
+The SDK's span object is most of the cost of a span. A DirectSpan is a span of the SDK that starts with a plain dict and
+no lock. It completes itself at the first use of anything else, and the SDK's own methods then do the work.
+"""
+
+import functools
+import threading
+from collections.abc import Callable
+from time import time_ns
+from typing import Any
+
+from opentelemetry import context as context_api
+from opentelemetry import trace
+from opentelemetry.attributes import BoundedAttributes
+from opentelemetry.sdk.trace import Span, Tracer, TracerProvider, export
+from opentelemetry.sdk.trace.id_generator import RandomIdGenerator
+from opentelemetry.sdk.trace.sampling import ALWAYS_OFF, ALWAYS_ON, ParentBased, Sampler
+from opentelemetry.sdk.util import BoundedList
+from opentelemetry.trace import DEFAULT_TRACE_STATE, SpanContext, SpanKind, Status, TraceFlags
+from opentelemetry.trace.propagation import _SPAN_KEY
+
+from retrace_otel._fork import detect_fork
+from retrace_otel._sampler import RecordingSampler
+from retrace_otel._visits import TRACE_STATE_KEY, VisitProcessor
+
+_IMMUTABLE_TYPES = frozenset((str, bool, int, float))
+_KEY_TYPES = frozenset((str,))
+_SAMPLED_ONLY_PROCESSORS = (export.BatchSpanProcessor, export.SimpleSpanProcessor)
+_SAMPLED_FLAG = TraceFlags.SAMPLED
+_RANDOM_FLAG: int = getattr(TraceFlags, "RANDOM_TRACE_ID", 0)  # An earlier SDK neither sets nor inherits it.
+_FLAGS = [TraceFlags(value) for value in range(4)]
+_UNSET_STATUS = Status()
+_NO_LIMIT = 2**31
+
+
+def _read_decision(sampler: object) -> int | None:
+    """Return the sampled flag that `sampler` always selects, or None."""
+    return _SAMPLED_FLAG if sampler is ALWAYS_ON else 0 if sampler is ALWAYS_OFF else None
+
+
+class _TracerPlan:
+    """What a tracer does for each span, as far as that is known without calling the service's code."""
+
+    def __init__(self, tracer: Any, sampler: Sampler, processor: VisitProcessor) -> None:
+        self.tracer = tracer
+        self.sampler = sampler
+        self.id_generator = tracer.id_generator
+        self.processor = processor
+        self.processors = tracer.span_processor._span_processors
+        limits = tracer._span_limits
+        self.max_attribute_count = _NO_LIMIT if limits.max_span_attributes is None else limits.max_span_attributes
+        if limits.max_span_attribute_length is not None:
+            self.max_attribute_count = -1
+        # By the index 2 * is_remote + is_sampled of the parent, and last for a root. None leaves the span to the SDK.
+        self.decisions = [flag if self._is_unused(flag) else None for flag in self._list_decisions()]
+
+    def _list_decisions(self) -> list[int | None]:
+        delegate: Any = self.sampler.delegate if isinstance(self.sampler, RecordingSampler) else None
+        if getattr(type(delegate), "should_sample", None) is not ParentBased.should_sample:
+            return [_read_decision(delegate)] * 5
+        samplers = [delegate._local_parent_not_sampled, delegate._local_parent_sampled]
+        samplers += delegate._remote_parent_not_sampled, delegate._remote_parent_sampled, delegate._root
+        return list(map(_read_decision, samplers))
+
+    def _is_unused(self, flag: int | None) -> bool:
+        """Report whether only the plug-in would see a span with this sampled flag."""
+        metrics = getattr(self.tracer, "_tracer_metrics", None)
+        has_metrics = metrics is not None and not type(metrics).__name__.startswith("NoOp")
+        if has_metrics or type(self.id_generator) is not RandomIdGenerator:
+            return False
+        others = [other for other in self.processors if other is not self.processor]
+        return all(flag == 0 and type(other) in _SAMPLED_ONLY_PROCESSORS for other in others)
+
+
+class DirectSpan(Span):
+    """`_attributes` is a dict of valid and immutable values until the span completes itself."""
+
+    _plan: _TracerPlan
+    _attributes: Any
+    _status = _UNSET_STATUS
+    _end_time: int | None = None
+    _record_exception = _set_status_on_exception = True
+    _ending_thread = _type_value = _trace_config = _record_end_metrics = None
+
+    def __getattr__(self, name: str) -> Any:
+        """Add the attributes that the SDK's constructor would have set."""
+        if name in ("_events", "_links"):
+            self._bound_attributes()
+            value: object = BoundedList(self._limits.max_events if name == "_events" else self._limits.max_links)
+        elif name == "_lock":
+            value = threading.Lock()
+        elif name in _TRACER_ATTRIBUTES:
+            value = getattr(self._plan.tracer, _TRACER_ATTRIBUTES[name])
+        else:
+            raise AttributeError(f"{type(self).__name__!r} object has no attribute {name!r}")
+        return self.__dict__.setdefault(name, value)
+
+    def set_attribute(self, key: str, value: Any) -> None:
+        attributes = self._attributes
+        is_plain = type(attributes) is dict and type(value) in _IMMUTABLE_TYPES and type(key) is str and key
+        if is_plain and self._end_time is None and len(attributes) < self._plan.max_attribute_count:
+            attributes[key] = value
+        else:
+            self._bound_attributes()
+            Span.set_attributes(self, {key: value})
+
+    def set_attributes(self, attributes: Any) -> None:
+        for key, value in attributes.items():
+            self.set_attribute(key, value)
+
+    def end(self, end_time: int | None = None) -> None:
+        detect_fork()  # A child must not write to the queue of its parent.
+        processor = self._plan.processor
+        with processor.lock:
+            if self._end_time is None:
+                self._end_time = time_ns() if end_time is None else end_time
+                ended_visit = processor.end_span(self, "_links" in self.__dict__)
+            else:
+                Span.end(self)  # It logs a warning.
+                return
+        if ended_visit:
+            processor.finish_visit(ended_visit)
+
+    def _bound_attributes(self) -> None:
+        with self._plan.processor.lock:
+            if not isinstance(attributes := self._attributes, BoundedAttributes):
+                limits = self._limits
+                self._attributes = BoundedAttributes(
+                    limits.max_span_attributes, attributes, False, limits.max_span_attribute_length
+                )
+
+
+_TRACER_ATTRIBUTES = {
+    "_limits": "_span_limits",
+    "_sampler": "sampler",
+    "_span_processor": "span_processor",
+    "_instrumentation_info": "instrumentation_info",
+}
+
+
+def install_tracer(provider: TracerProvider, processor: VisitProcessor) -> None:
+    """Wrap `Tracer.start_span` for the present and future tracers of `provider`."""
+    start_sdk_span: Callable[..., trace.Span] = Tracer.start_span
+    all_processors: Any = provider._active_span_processor
+    create_span, create_tuple, get_current = object.__new__, tuple.__new__, context_api.get_current
+
+    def find_plan(tracer: Any) -> _TracerPlan | None:
+        if tracer.span_processor is not all_processors:
+            return None
+        plan = tracer._retrace_plan = _TracerPlan(tracer, tracer.sampler, processor)
+        return plan
+
+    @functools.wraps(start_sdk_span)
+    def start_span(
+        tracer: Any,
+        name: str,
+        context: context_api.Context | None = None,
+        kind: SpanKind = SpanKind.INTERNAL,
+        attributes: Any = None,
+        links: Any = (),
+        start_time: int | None = None,
+        record_exception: bool = True,
+        set_status_on_exception: bool = True,
+        **options: object,
+    ) -> trace.Span:
+        fields = tracer.__dict__
+        plan: _TracerPlan | None = fields.get("_retrace_plan")
+        if (
+            plan is None
+            or plan.processors is not all_processors._span_processors
+            or plan.sampler is not fields["sampler"]
+            or plan.id_generator is not fields["id_generator"]
+        ):
+            plan = find_plan(tracer)
+        parent_span: Any = (get_current() if context is None else context).get(_SPAN_KEY)
+        parent: Any
+        if type(parent_span) is DirectSpan:
+            parent = parent_span._context
+        else:
+            parent = trace.get_current_span(context).get_span_context()
+        flags = None
+        if plan and type(parent) is SpanContext and not links and type(kind) is SpanKind:
+            trace_id, _, is_remote, parent_flags, trace_state, has_parent = parent
+            flags = plan.decisions[2 * bool(is_remote) + (parent_flags & _SAMPLED_FLAG) if has_parent else -1]
+        config = fields.get("_tracer_config")
+        if plan is None or flags is None or (config and not config.is_enabled) or (options and any(options.values())):
+            arguments = name, context, kind, attributes, links, start_time, record_exception, set_status_on_exception
+            return start_sdk_span(tracer, *arguments, **options)
+
+        if not has_parent:
+            parent, trace_id, trace_state = None, plan.id_generator.generate_trace_id(), DEFAULT_TRACE_STATE
+            flags |= _RANDOM_FLAG
+        else:
+            flags |= parent_flags & _RANDOM_FLAG
+            if type(parent_span) is not DirectSpan and TRACE_STATE_KEY in trace_state:
+                trace_state = trace_state.delete(TRACE_STATE_KEY)
+        span_id = plan.id_generator.generate_span_id()
+        span: Any = create_span(DirectSpan)
+        span._plan = plan
+        span._name = name
+        span._kind = kind
+        span._parent = parent
+        span._context = create_tuple(SpanContext, (trace_id, span_id, False, _FLAGS[flags], trace_state, True))
+        span._resource = fields["resource"]
+        span._instrumentation_scope = fields["_instrumentation_scope"]
+        span._attributes = values = dict(attributes) if attributes else {}
+        if (
+            len(values) > plan.max_attribute_count
+            or not _IMMUTABLE_TYPES.issuperset(map(type, values.values()))
+            or not _KEY_TYPES.issuperset(map(type, values))
+            or "" in values
+        ):
+            span._bound_attributes()
+        if not (record_exception and set_status_on_exception):
+            span._record_exception, span._set_status_on_exception = record_exception, set_status_on_exception
+        span._start_time = time_ns() if start_time is None else start_time
+        processor.start_span(span, ())
+        return span  # type: ignore[no-any-return]
+
+    Tracer.start_span = start_span  # type: ignore[assignment, method-assign]
