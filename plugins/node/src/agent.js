@@ -1,10 +1,13 @@
 // Configuration of the local agent, and HTTP requests to it.
 'use strict';
 
+const { resolve: resolvePath } = require('node:path');
 const { urlToHttpOptions } = require('node:url');
 const { Connection } = require('./connection');
 
-/** @typedef {{url: URL, bearerToken: string, maxQueueSize: number}} Config */
+const SETTINGS_INTERVAL_MS = 5000;
+
+/** @typedef {{url: URL, bearerToken: string, maxQueueSize: number, socketPath: string}} Config maxQueueSize is 0 for the default. */
 
 /**
  * Reads the RETRACE_* variables, and throws for an invalid one.
@@ -16,13 +19,14 @@ function readConfig(environment) {
   if (!/^http:\/\//i.test(url) || !URL.canParse(url)) {
     throw new Error(`RETRACE_AGENT_URL="${url}" is not of the form http://HOST:PORT`);
   }
-  const size = environment.RETRACE_MAX_QUEUE_SIZE?.trim() || '16384';
-  if (!/^[1-9]\d{0,7}$/.test(size)) {
+  const size = environment.RETRACE_MAX_QUEUE_SIZE?.trim() ?? '';
+  if (!/^([1-9]\d{0,7})?$/.test(size)) {
     throw new Error(`RETRACE_MAX_QUEUE_SIZE="${size}" is not an integer from 1 to 99999999`);
   }
   const bearerToken = environment.RETRACE_AGENT_TOKEN?.trim() ?? '';
   if (!/^[!-~]*$/.test(bearerToken)) throw new Error('RETRACE_AGENT_TOKEN is not one word of printable ASCII');
-  return { url: new URL(url), bearerToken, maxQueueSize: Number(size) };
+  const socketPath = resolvePath(environment.RETRACE_SOCKET?.trim() || '/run/retrace/agent.sock');
+  return { url: new URL(url), bearerToken, maxQueueSize: Number(size), socketPath };
 }
 
 /** It posts nothing on a connection until the peer has proved there that it is an agent. */
@@ -34,7 +38,9 @@ class AgentClient {
   isForeign = false; // The latest peer did not prove that it is an agent.
   /** @type {number | undefined} Undefined unless the latest peer was an agent. */
   grpcPort;
+  hasQueue = false; // The socket supplies token and externalAddresses.
 
+  #nextIdentityTime = Infinity;
   /** @type {Connection[]} */
   #idleConnections = [];
   #options;
@@ -47,17 +53,30 @@ class AgentClient {
     this.#options = { host: String(hostname), port: Number(port ?? 80) };
     this.#headers = `Host: ${url.host}\r\nConnection: keep-alive\r\n`;
     if (bearerToken) this.#headers += `Authorization: Bearer ${bearerToken}\r\n`;
-    void this.fetchSettings();
   }
 
+  /** Reports whether an agent has answered. */
   async fetchSettings(keepsProcessAlive = false) {
     try {
       const connection = await this.#verifyPeer(this.#takeIdleConnection() ?? new Connection(this.#options), keepsProcessAlive);
       connection.socket.unref();
       this.#idleConnections.push(connection);
+      return true;
     } catch {
-      // The next export reports the cause.
+      return false; // The next export reports the cause.
     }
+  }
+
+  /** Asks in the background who listens at the HTTP address, which only the OTLP exporter polls. */
+  refreshStaleIdentity() {
+    if (!this.hasQueue || performance.now() < this.#nextIdentityTime) return;
+    this.#nextIdentityTime = performance.now() + SETTINGS_INTERVAL_MS;
+    void this.fetchSettings();
+  }
+
+  /** @param {{token: string, external_addresses: string}} fields A message of the socket. A restarting agent first sends one with no token. */
+  loadPropagation({ token, external_addresses: pattern }) {
+    if (token) [this.token, this.externalAddresses] = [token, pattern ? new RegExp(pattern) : undefined];
   }
 
   /**
@@ -97,16 +116,19 @@ class AgentClient {
   async #verifyPeer(connection, keepsProcessAlive) {
     connection.socket[keepsProcessAlive ? 'ref' : 'unref']();
     const { status, body } = await connection.sendRequest(this.#formatRequest('GET /api/v1/propagation', ''));
+    this.#nextIdentityTime = performance.now() + SETTINGS_INTERVAL_MS;
     try {
       const { token, external_addresses: pattern, grpc_port: grpcPort } = JSON.parse(body);
       if (typeof token !== 'string' || typeof pattern !== 'string') throw new TypeError('token or external_addresses is absent');
-      this.externalAddresses = pattern ? new RegExp(pattern) : undefined;
-      [this.token, this.grpcPort, this.isForeign] = [token, Number(grpcPort), false];
+      const externalAddresses = pattern ? new RegExp(pattern) : undefined;
+      if (!this.hasQueue) [this.token, this.externalAddresses] = [token, externalAddresses];
+      [this.grpcPort, this.isForeign] = [Number(grpcPort), false];
       return connection;
     } catch (cause) {
       connection.socket.destroy();
       if (status >= 500) throw new Error(`status ${status}`, { cause });
-      [this.token, this.grpcPort, this.isForeign] = ['', undefined, true];
+      if (!this.hasQueue) this.token = '';
+      [this.grpcPort, this.isForeign] = [undefined, true];
       throw new Error(`the peer is not a Retrace agent, or refuses RETRACE_AGENT_TOKEN: GET /api/v1/propagation has status ${status}`, { cause });
     }
   }
@@ -123,4 +145,5 @@ class AgentClient {
 }
 
 exports.AgentClient = AgentClient;
+exports.SETTINGS_INTERVAL_MS = SETTINGS_INTERVAL_MS;
 exports.readConfig = readConfig;

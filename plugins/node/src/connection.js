@@ -8,7 +8,7 @@ const MAX_RETRY_AFTER_MS = 60_000;
 const SUPPRESS_TRACING_KEY = createContextKey('OpenTelemetry SDK Context Key SUPPRESS_TRACING');
 const UNTRACED_CONTEXT = ROOT_CONTEXT.setValue(SUPPRESS_TRACING_KEY, true);
 
-/** @param {import('node:net').TcpNetConnectOpts} options */
+/** @param {import('node:net').NetConnectOpts} options */
 const connectUntraced = (options) => context.with(UNTRACED_CONTEXT, () => connect(options));
 
 /** @typedef {{status: number, body: string, retryAfterMs: number}} Response retryAfterMs is 0 unless Retry-After is in seconds. */

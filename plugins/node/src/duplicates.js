@@ -88,6 +88,7 @@ class Endpoint {
   /** A batch waits for the first connection here, because the stock exporter's retry could reach a starting agent. */
   async isVerifiedAgent() {
     const agent = this.#agent;
+    agent.refreshStaleIdentity();
     if (agent.isForeign || (this.#isGrpc && agent.grpcPort !== undefined && agent.grpcPort !== this.#address.port)) return false;
     if (!this.#isGrpc && agent.grpcPort !== undefined) return true;
     const deadline = performance.now() + CONNECT_TIMEOUT_MS;

@@ -1,14 +1,15 @@
-// Encodes spans as OTLP. It gives the same messages as the SDK's serializer, and its lower cost pays for the records:
-// it makes one pass instead of two. Field numbers are those of opentelemetry/proto/trace/v1/trace.proto.
+// Encodes spans as OTLP. It gives the same messages as the SDK's serializer, in one pass instead of two.
+// Field numbers are those of opentelemetry/proto/trace/v1/trace.proto.
 'use strict';
 
-/** @import { Attributes, HrTime, SpanContext } from '@opentelemetry/api' */
+/** @import { Attributes, SpanContext } from '@opentelemetry/api' */
 /** @typedef {import('@opentelemetry/sdk-node').tracing.ReadableSpan} ReadableSpan */
 /** @typedef {import('./protobuf').ProtobufWriter} Writer */
 
 const { ProtobufWriter } = require('./protobuf');
 
-const ESTIMATED_SPAN_BYTES = 1024;
+const { hasOwnProperty } = Object.prototype; // In a for-in loop it is faster than Object.keys or Object.hasOwn.
+const MAX_SPAN_BYTES = 4_000_000;
 const HAS_IS_REMOTE_FLAG = 0x100;
 const IS_REMOTE_FLAG = 0x200;
 
@@ -41,7 +42,8 @@ function writeValue(writer, field, value) {
 
 /** @type {(writer: Writer, field: number, attributes?: Attributes, droppedCount?: number) => void} */
 function writeAttributes(writer, field, attributes = {}, droppedCount = 0) {
-  for (const key of Object.keys(attributes)) {
+  for (const key in attributes) {
+    if (!hasOwnProperty.call(attributes, key)) continue;
     const start = writer.startMessage(field);
     writer.writeString(1, key);
     writeValue(writer, 2, attributes[key]);
@@ -50,31 +52,29 @@ function writeAttributes(writer, field, attributes = {}, droppedCount = 0) {
   if (droppedCount) writer.writeInteger(field + 1, droppedCount);
 }
 
-/** @type {(writer: Writer, field: number, time: HrTime) => void} */
-function writeTime(writer, field, [seconds, nanoseconds]) {
-  writer.writeFixed64(field, BigInt(Math.trunc(seconds)) * 1_000_000_000n + BigInt(Math.trunc(nanoseconds)));
-}
-
 /** @type {(writer: Writer, context: SpanContext) => void} */
 function writeContext(writer, context) {
   writer.writeHex(1, context.traceId);
   writer.writeHex(2, context.spanId);
-  if (context.traceState) writer.writeString(3, context.traceState.serialize());
+  // A link may have a breadcrumb.
+  if (context.traceState) writer.writeString(3, (context.traceState.get('retrace') ? context.traceState.unset('retrace') : context.traceState).serialize());
 }
 
-/** @type {(writer: Writer, span: ReadableSpan) => void} */
+/**
+ * Writes the fields of a Span, with the trace ID first.
+ * @type {(writer: Writer, span: ReadableSpan) => void}
+ */
 function writeSpan(writer, span) {
-  const spanStart = writer.startMessage(2);
   writeContext(writer, span.spanContext());
   if (span.parentSpanContext) writer.writeHex(4, span.parentSpanContext.spanId);
   writer.writeString(5, span.name);
   writer.writeInteger(6, span.kind + 1);
-  writeTime(writer, 7, span.startTime);
-  writeTime(writer, 8, span.endTime);
+  writer.writeTime(7, span.startTime);
+  writer.writeTime(8, span.endTime);
   writeAttributes(writer, 9, span.attributes, span.droppedAttributesCount);
   for (const event of span.events) {
     const start = writer.startMessage(11);
-    writeTime(writer, 1, event.time);
+    writer.writeTime(1, event.time);
     writer.writeString(2, event.name);
     writeAttributes(writer, 3, event.attributes, event.droppedAttributesCount);
     writer.endMessage(start);
@@ -94,46 +94,82 @@ function writeSpan(writer, span) {
   if (span.status.code) writer.writeInteger(3, span.status.code);
   writer.endMessage(statusStart);
   writer.writeFixed32(16, getFlags(span.spanContext(), span.parentSpanContext?.isRemote));
-  writer.endMessage(spanStart);
 }
+
+/** A resource and a scope, as the other fields of ResourceSpans and ScopeSpans. */
+class Source {
+  /** @type {object | undefined} The queue that tableOffset refers to. */
+  tableFile;
+  tableOffset = 0;
+  /** @type {Buffer | undefined} */
+  #resource;
+
+  /**
+   * @param {Pick<ReadableSpan['resource'], 'attributes' | 'schemaUrl'>} resource
+   * @param {ReadableSpan['instrumentationScope']} scope
+   */
+  constructor(resource, scope) {
+    this.origin = resource;
+    const writer = new ProtobufWriter(MAX_SPAN_BYTES);
+    const start = writer.startMessage(1);
+    writer.writeString(1, scope.name);
+    if (scope.version) writer.writeString(2, scope.version);
+    writeAttributes(writer, 3, Reflect.get(scope, 'attributes'), Reflect.get(scope, 'droppedAttributesCount')); // Older SDKs have neither.
+    writer.endMessage(start);
+    if (scope.schemaUrl) writer.writeString(3, scope.schemaUrl);
+    this.scope = writer.copyBytes();
+  }
+
+  /** The first call reads the attributes, which may have been pending at the end of the span. */
+  getResource() {
+    if (!this.#resource) {
+      const writer = new ProtobufWriter();
+      const start = writer.startMessage(1);
+      writeAttributes(writer, 1, this.origin.attributes);
+      writer.endMessage(start);
+      if (this.origin.schemaUrl) writer.writeString(3, this.origin.schemaUrl);
+      this.#resource = writer.copyBytes();
+    }
+    return this.#resource;
+  }
+}
+
+const MARKER_SOURCE = new Source({ attributes: {} }, { name: 'retrace.visits' });
 
 /**
- * @template {'resource' | 'instrumentationScope'} Key
- * @param {ReadableSpan[]} spans
- * @param {Key} key
+ * Returns a counted request of docs/formats/counted-visits.md.
+ * @param {{source: Source, bytes: Buffer}[]} spans
+ * @param {string} records
  */
-function groupSpans(spans, key) {
-  /** @type {Map<ReadableSpan[Key], ReadableSpan[]>} */
+function encodeRequest(spans, records) {
+  const writer = new ProtobufWriter();
+  writeContext(writer, { traceId: '1'.padStart(32, '0'), spanId: '1'.padStart(16, '0'), traceFlags: 0 });
+  writeAttributes(writer, 9, { 'retrace.records': records });
+  /** @type {Map<Source, Buffer[]>} */
   const groups = new Map();
-  for (const span of spans) {
-    if (!groups.get(span[key])?.push(span)) groups.set(span[key], [span]);
+  for (const { source, bytes } of [...spans, { source: MARKER_SOURCE, bytes: writer.copyBytes() }]) {
+    if (!groups.get(source)?.push(bytes)) groups.set(source, [bytes]);
   }
-  return groups;
-}
-
-/** @param {ReadableSpan[]} spans */
-function encodeRequest(spans) {
-  const writer = new ProtobufWriter(spans.length * ESTIMATED_SPAN_BYTES);
-  for (const [resource, resourceSpans] of groupSpans(spans, 'resource')) {
-    const resourceSpansStart = writer.startMessage(1);
-    const resourceStart = writer.startMessage(1);
-    writeAttributes(writer, 1, resource.attributes);
-    writer.endMessage(resourceStart);
-    for (const [scope, scopeSpans] of groupSpans(resourceSpans, 'instrumentationScope')) {
-      const scopeSpansStart = writer.startMessage(2);
-      const scopeStart = writer.startMessage(1);
-      writer.writeString(1, scope.name);
-      if (scope.version) writer.writeString(2, scope.version);
-      writeAttributes(writer, 3, Reflect.get(scope, 'attributes'), Reflect.get(scope, 'droppedAttributesCount')); // Older SDKs have neither.
-      writer.endMessage(scopeStart);
-      for (const span of scopeSpans) writeSpan(writer, span);
-      if (scope.schemaUrl) writer.writeString(3, scope.schemaUrl);
-      writer.endMessage(scopeSpansStart);
+  writer.size = 0;
+  /** @type {Buffer | undefined} */
+  let resource;
+  let resourceStart = 0;
+  for (const [source, group] of groups) {
+    if (!resource?.equals(source.getResource())) {
+      if (resource) writer.endMessage(resourceStart);
+      resourceStart = writer.startMessage(1);
+      writer.writeRaw((resource = source.getResource()));
     }
-    if (resource.schemaUrl) writer.writeString(3, resource.schemaUrl);
-    writer.endMessage(resourceSpansStart);
+    const scopeStart = writer.startMessage(2);
+    writer.writeRaw(source.scope);
+    for (const bytes of group) writer.writeBytes(2, bytes);
+    writer.endMessage(scopeStart);
   }
-  return writer.getBytes();
+  writer.endMessage(resourceStart);
+  return writer.buffer.subarray(0, writer.size);
 }
 
+exports.MAX_SPAN_BYTES = MAX_SPAN_BYTES;
+exports.Source = Source;
 exports.encodeRequest = encodeRequest;
+exports.writeSpan = writeSpan;

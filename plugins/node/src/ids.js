@@ -2,14 +2,14 @@
 
 const { randomBytes } = require('node:crypto');
 
-const POOL_BYTES = 4096;
-let pool = Buffer.alloc(0);
+const POOL_BYTES = 1024; // An ID keeps its pool alive.
+let pool = '';
 let offset = 0;
 
-/** Returns 16 random hexadecimal digits. */
-function generateId() {
-  if (offset === pool.length) [pool, offset] = [randomBytes(POOL_BYTES), 0];
-  return pool.toString('hex', offset, (offset += 8));
+/** Returns random hexadecimal digits. */
+function generateId(digitCount = 16) {
+  if (offset + digitCount > pool.length) [pool, offset] = [randomBytes(POOL_BYTES).toString('hex'), 0];
+  return pool.slice(offset, (offset += digitCount));
 }
 
 exports.generateId = generateId;

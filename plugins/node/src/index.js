@@ -2,14 +2,15 @@
 'use strict';
 
 const { trace } = require('@opentelemetry/api');
+const { generateId } = require('./ids');
 
 /** @import { TriggerResult } from './public' */
 
 const MAX_PENDING_TRIGGERS = 1024;
 let pendingCount = 0;
 
-/** @type {(code: string, message: string) => TriggerResult} */
-const createResult = (code, message) => ({ accepted: code === 'accepted', code, message });
+/** @type {(code: string, message: string, stored?: boolean) => TriggerResult} */
+const createResult = (code, message, stored = false) => ({ accepted: code === 'accepted', stored, code, message });
 
 /**
  * @param {string} name
@@ -28,8 +29,11 @@ async function trigger(name, traceId = trace.getActiveSpan()?.spanContext().trac
   pendingCount++;
   try {
     await exporter.flush();
-    const response = await exporter.agent.postBody('/api/v1/triggers', JSON.stringify({ trace_id: traceId, name }));
-    if (response.status === 202) return createResult('accepted', '');
+    const triggerId = generateId();
+    const outcome = await exporter.queue?.sendTrigger(name, traceId, triggerId); // An earlier copy has no queue.
+    if (outcome) return createResult(outcome.code, outcome.message, outcome.stored);
+    const response = await exporter.agent.postBody('/api/v1/triggers', JSON.stringify({ trace_id: traceId, name, trigger_id: triggerId }));
+    if (response.status === 202) return createResult('accepted', '', JSON.parse(response.body || '{}').stored === true);
     const { code, message } = JSON.parse(response.body).error;
     return createResult(code, message);
   } catch (error) {

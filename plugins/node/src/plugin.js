@@ -8,6 +8,7 @@ const { Exporter } = require('./exporter');
 const { observeRequestErrors } = require('./failures');
 const { BreadcrumbPropagator } = require('./propagator');
 const { createRecordingSampler } = require('./sampler');
+const { installTracer } = require('./tracer');
 const { VisitProcessor } = require('./visits');
 
 /** @import { NodeSDK, tracing } from '@opentelemetry/sdk-node' */
@@ -63,13 +64,13 @@ function attachPlugin(sdk, config) {
   provider[ATTACHED_KEY] = true;
 
   const agent = new AgentClient(config);
-  const exporter = new Exporter(agent, config.maxQueueSize);
-  exporter.detectResource(provider._resource ?? tracerOptions.resource ?? sdk['_resource']);
+  const exporter = new Exporter(agent, config, provider._resource ?? tracerOptions.resource ?? sdk['_resource']);
   const processor = new VisitProcessor(exporter);
   for (const { _exporter: stockExporter } of hasConfiguredProcessors(sdk) ? [] : stockProcessors) {
     if (stockExporter?.constructor.name === 'OTLPTraceExporter') filterDuplicates(stockExporter, agent);
   }
-  tracerOptions.sampler = createRecordingSampler(tracerOptions.sampler);
+  const { sampler } = tracerOptions;
+  tracerOptions.sampler = createRecordingSampler(sampler);
   for (const tracer of provider._tracers.values()) tracer._sampler = tracerOptions.sampler;
   const wrapPropagator = () => {
     if (!globals.propagation || globals.propagation[ATTACHED_KEY]) return;
@@ -80,6 +81,13 @@ function attachPlugin(sdk, config) {
   observeRequestErrors();
   // The API has no hook for a service that replaces the global propagator.
   provider._activeSpanProcessor._spanProcessors = [...stockProcessors, processor, { ...IDLE_PROCESSOR, onStart: wrapPropagator }];
+  installTracer(provider, sampler, stockProcessors.filter((/** @type {object} */ stock) => stock !== IDLE_PROCESSOR), {
+    onStart(span, context) {
+      processor.onStart(span, context);
+      wrapPropagator();
+    },
+    onEnd: (span) => processor.onEnd(span),
+  });
   Reflect.set(globalThis, Symbol.for('retrace.exporter'), exporter);
   process.once('beforeExit', () => void exporter.flushBeforeExit());
   process.once('exit', () => exporter.flushAtExit());

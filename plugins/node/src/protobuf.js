@@ -3,19 +3,27 @@
 const [VARINT, FIXED64, LENGTH_DELIMITED, FIXED32] = [0, 1, 2, 5]; // Wire types.
 const MAX_HEADER_BYTES = 16; // A tag and one number.
 const MAX_SHORT_STRING_LENGTH = 48; // Up to this length, a loop is faster than a call to native code.
+const INITIAL_BYTES = 32 << 10;
 
-/** Writes protobuf fields in one pass, into a buffer that grows. */
+class SizeError extends RangeError {}
+
+/** Writes protobuf fields in one pass, into a buffer that grows. A method throws SizeError instead of passing the limit. */
 class ProtobufWriter {
-  #buffer;
-  #offset = 0;
+  buffer = Buffer.allocUnsafeSlow(INITIAL_BYTES);
+  view = new DataView(this.buffer.buffer);
+  size = 0;
 
-  /** @param {number} capacity */
-  constructor(capacity) {
-    this.#buffer = Buffer.allocUnsafe(capacity);
+  constructor(maxBytes = Infinity) {
+    this.maxBytes = maxBytes;
   }
 
-  getBytes() {
-    return this.#buffer.subarray(0, this.#offset);
+  /** Reports whether a large message has replaced the first buffer. */
+  hasGrown() {
+    return this.buffer.length > INITIAL_BYTES;
+  }
+
+  copyBytes(start = 0) {
+    return Buffer.from(this.buffer.subarray(start, this.size));
   }
 
   /**
@@ -24,20 +32,22 @@ class ProtobufWriter {
    */
   startMessage(field) {
     this.#writeTag(field, LENGTH_DELIMITED, 0);
-    return ++this.#offset;
+    return ++this.size;
   }
 
   /** @param {number} start The offset of the content, which follows one byte for its length. */
   endMessage(start) {
-    const length = this.#offset - start;
-    if (length >= 0x80) {
-      const extraBytes = Math.floor((31 - Math.clz32(length)) / 7);
-      this.#reserveBytes(extraBytes);
-      this.#buffer.copyWithin(start + extraBytes, start, this.#offset);
+    const length = this.size - start;
+    if (length < 0x80) {
+      this.buffer[start - 1] = length;
+      return;
     }
-    this.#offset = start - 1;
+    const extraBytes = Math.floor((31 - Math.clz32(length)) / 7);
+    this.#reserveBytes(extraBytes);
+    this.buffer.copyWithin(start + extraBytes, start, this.size);
+    this.size = start - 1;
     this.#writeVarint(length);
-    this.#offset += length;
+    this.size += length;
   }
 
   /**
@@ -45,17 +55,15 @@ class ProtobufWriter {
    * @param {string} value
    */
   writeString(field, value) {
-    const text = String(value);
-    this.#writeTag(field, LENGTH_DELIMITED, 3 * text.length);
-    const buffer = this.#buffer;
-    const start = this.#offset + 1;
-    let asciiCount = 0;
-    if (text.length <= MAX_SHORT_STRING_LENGTH) {
-      for (let code; asciiCount < text.length && (code = text.charCodeAt(asciiCount)) < 0x80; asciiCount++) {
-        buffer[start + asciiCount] = code;
-      }
-    }
-    this.#offset = start + (asciiCount === text.length ? asciiCount : buffer.write(text, start));
+    const text = typeof value === 'string' ? value : String(value);
+    const { length } = text;
+    const isShort = length <= MAX_SHORT_STRING_LENGTH;
+    this.#writeTag(field, LENGTH_DELIMITED, isShort ? 3 * length : Buffer.byteLength(text));
+    const { buffer } = this;
+    const start = this.size + 1;
+    let codeUnion = isShort ? 0 : 0x80;
+    for (let index = 0; isShort && index < length; index++) codeUnion |= buffer[start + index] = text.charCodeAt(index);
+    this.size = start + (codeUnion < 0x80 ? length : buffer.write(text, start));
     this.endMessage(start);
   }
 
@@ -64,10 +72,22 @@ class ProtobufWriter {
    * @param {Uint8Array} bytes
    */
   writeBytes(field, bytes) {
-    this.#writeTag(field, LENGTH_DELIMITED, bytes.length);
+    this.#writeTag(field, LENGTH_DELIMITED, 0);
+    this.writeWithLength(bytes);
+  }
+
+  /** @param {Uint8Array} bytes They follow a varint length, with no tag. */
+  writeWithLength(bytes) {
+    this.#reserveBytes(MAX_HEADER_BYTES);
     this.#writeVarint(bytes.length);
-    this.#buffer.set(bytes, this.#offset);
-    this.#offset += bytes.length;
+    this.writeRaw(bytes);
+  }
+
+  /** @param {Uint8Array} bytes They are already encoded. */
+  writeRaw(bytes) {
+    this.#reserveBytes(bytes.length);
+    this.buffer.set(bytes, this.size);
+    this.size += bytes.length;
   }
 
   /**
@@ -75,10 +95,17 @@ class ProtobufWriter {
    * @param {string} digits
    */
   writeHex(field, digits) {
-    this.#writeTag(field, LENGTH_DELIMITED, digits.length);
-    const start = ++this.#offset;
-    this.#offset += this.#buffer.write(digits, start, 'hex');
-    this.endMessage(start);
+    const byteCount = digits.length >> 1;
+    this.#writeTag(field, LENGTH_DELIMITED, byteCount);
+    this.#writeVarint(byteCount);
+    const { buffer, size } = this;
+    for (let index = 0; index < byteCount; index++) {
+      const high = digits.charCodeAt(2 * index);
+      const low = digits.charCodeAt(2 * index + 1);
+      // Only a letter has bit 6 set, and its low four bits are its value less 9.
+      buffer[size + index] = ((high + 9 * (high >> 6)) << 4) | ((low + 9 * (low >> 6)) & 0xf);
+    }
+    this.size += byteCount;
   }
 
   /**
@@ -89,7 +116,7 @@ class ProtobufWriter {
     this.#writeTag(field, VARINT, 0);
     if (value >>> 0 === value) return this.#writeVarint(value);
     let rest = BigInt.asUintN(64, BigInt(value));
-    for (; rest >= 0x80n; rest >>= 7n) this.#buffer[this.#offset++] = Number(rest & 0x7fn) | 0x80;
+    for (; rest >= 0x80n; rest >>= 7n) this.buffer[this.size++] = Number(rest & 0x7fn) | 0x80;
     this.#writeVarint(Number(rest));
   }
 
@@ -99,7 +126,8 @@ class ProtobufWriter {
    */
   writeDouble(field, value) {
     this.#writeTag(field, FIXED64, 0);
-    this.#offset = this.#buffer.writeDoubleLE(value, this.#offset);
+    this.view.setFloat64(this.size, value, true);
+    this.size += 8;
   }
 
   /**
@@ -108,16 +136,23 @@ class ProtobufWriter {
    */
   writeFixed32(field, value) {
     this.#writeTag(field, FIXED32, 0);
-    this.#offset = this.#buffer.writeUInt32LE(value, this.#offset);
+    this.view.setUint32(this.size, value, true);
+    this.size += 4;
   }
 
   /**
+   * Writes seconds * 1e9 + nanoseconds. Each partial product is exact in a double, so it needs no BigInt.
    * @param {number} field
-   * @param {bigint} value
+   * @param {import('@opentelemetry/api').HrTime} time
    */
-  writeFixed64(field, value) {
+  writeTime(field, time) {
     this.#writeTag(field, FIXED64, 0);
-    this.#offset = this.#buffer.writeBigUInt64LE(BigInt.asUintN(64, value), this.#offset);
+    const upper = Math.floor(time[0] / 2 ** 16) * 1e9;
+    const upperHigh = Math.floor(upper / 2 ** 16);
+    const lower = (upper - upperHigh * 2 ** 16) * 2 ** 16 + (time[0] & 0xffff) * 1e9 + Math.trunc(time[1]);
+    this.view.setUint32(this.size, lower, true);
+    this.view.setUint32(this.size + 4, upperHigh + Math.floor(lower / 2 ** 32), true);
+    this.size += 8;
   }
 
   /**
@@ -132,14 +167,22 @@ class ProtobufWriter {
 
   /** @param {number} value In the range of uint32. */
   #writeVarint(value) {
-    for (; value >= 0x80; value >>>= 7) this.#buffer[this.#offset++] = value | 0x80;
-    this.#buffer[this.#offset++] = value;
+    for (; value >= 0x80; value >>>= 7) this.buffer[this.size++] = value | 0x80;
+    this.buffer[this.size++] = value;
   }
 
   /** @param {number} byteCount */
   #reserveBytes(byteCount) {
-    const size = this.#offset + byteCount;
-    if (size > this.#buffer.length) this.#buffer = Buffer.concat([this.getBytes()], 2 * size);
+    if (this.size + byteCount > this.buffer.length) this.#growBuffer(this.size + byteCount);
+  }
+
+  /** @param {number} minBytes */
+  #growBuffer(minBytes) {
+    if (minBytes > this.maxBytes) throw new SizeError(`it has more than ${this.maxBytes} bytes`);
+    const buffer = Buffer.allocUnsafeSlow(Math.min(2 * minBytes, this.maxBytes));
+    this.buffer.copy(buffer, 0, 0, this.size);
+    this.buffer = buffer;
+    this.view = new DataView(buffer.buffer);
   }
 }
 

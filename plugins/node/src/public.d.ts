@@ -1,5 +1,7 @@
 export interface TriggerResult {
   accepted: boolean;
+  /** The spans that the agents held at the trigger are durable too. */
+  stored: boolean;
   /** "accepted", or an error code of the HTTP API such as "overloaded", "unavailable" or "invalid". */
   code: string;
   message: string;

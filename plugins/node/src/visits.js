@@ -104,10 +104,12 @@ function trackAddedLinks(span, state) {
 
 class VisitProcessor {
   #exporter;
+  #recorder;
 
   /** @param {import('./exporter').Exporter} exporter */
   constructor(exporter) {
     this.#exporter = exporter;
+    this.#recorder = exporter.recorder;
   }
 
   /**
@@ -126,7 +128,6 @@ class VisitProcessor {
       ancestor = parentState.kind === INTERNAL ? parentState.ancestor : parentState;
       if (ancestor?.isOpen && kind !== INTERNAL) ancestor.isCovered = true;
     } else {
-      this.#exporter.resource = span.resource;
       visit = this.#startVisit(traceId, spanId, parent, kind);
     }
     visit.openCount++;
@@ -148,7 +149,7 @@ class VisitProcessor {
     for (const link of links) this.#recordLink(link.context, kind);
     state.initialLinks = NO_LINKS;
     if (kind === CLIENT) addPeerAddress(span);
-    this.#exporter.addSpan(span);
+    this.#recorder.addSpan(span);
     state.isOpen = false;
     if (kind !== INTERNAL) state.ancestor = undefined; // A chain of jobs would keep every earlier state alive.
     if (!state.isCovered && (kind === CLIENT || kind === PRODUCER)) {
@@ -248,7 +249,7 @@ class VisitProcessor {
    * @param {string} breadcrumb
    */
   #writeEmptyVisit(traceId, parentId, kind, breadcrumb) {
-    this.#exporter.addRecord(`E ${traceId} ${generateId()} ${parentId} ${kind} 0 0${breadcrumb}\n`);
+    this.#recorder.addLine(`E ${traceId} ${generateId()} ${parentId} ${kind} 0 0${breadcrumb}`, true);
   }
 
   /**
@@ -266,7 +267,7 @@ class VisitProcessor {
       breadcrumb = getBreadcrumb(parent.spanContext());
     }
     const fields = `${traceId} ${visitId} ${parentId} ${kind}`;
-    this.#exporter.addRecord(`S ${fields}${breadcrumb}\n`);
+    this.#recorder.addLine(`S ${fields}${breadcrumb}`, true);
     return { traceId, fields, breadcrumb, openCount: 0, spanCount: 0, callCount: 0 };
   }
 
@@ -277,12 +278,12 @@ class VisitProcessor {
    * @param {number} kind
    */
   #writeCall(visit, callId, spanId, kind) {
-    this.#exporter.addRecord(`C ${visit.traceId} ${callId} ${spanId} ${kind}\n`);
+    this.#recorder.addLine(`C ${visit.traceId} ${callId} ${spanId} ${kind}`);
   }
 
   /** @param {Visit} visit */
   #endVisit(visit) {
-    this.#exporter.addRecord(`E ${visit.fields} ${visit.spanCount} ${visit.callCount}${visit.breadcrumb}\n`);
+    this.#recorder.addLine(`E ${visit.fields} ${visit.spanCount} ${visit.callCount}${visit.breadcrumb}`);
   }
 }
 
