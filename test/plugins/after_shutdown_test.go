@@ -9,14 +9,13 @@ import (
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
+var afterShutdownPrograms = map[stack.Language]string{stack.Python: "testdata/python/after_shutdown.py", stack.Node: "testdata/node/after_shutdown.js"}
+
 // startAfterShutdown returns a process that keeps running after the final export of its SDK's shutdown.
 func startAfterShutdown(t *testing.T, l loader) (*mockAgent, *driver) {
 	agent := startMockAgent(t)
 	arguments := l.buildCommand(t, stack.Untraced, agent.URL)
-	arguments[len(arguments)-1] = "testdata/python/after_shutdown.py"
-	if l.language == stack.Node {
-		arguments[len(arguments)-1] = "testdata/node/after_shutdown.js"
-	}
+	arguments[len(arguments)-1] = afterShutdownPrograms[l.language]
 	driver := startDriverProcess(t, arguments)
 	agent.takeExports(t, func(e exports) bool { return len(e.spans) == 1 && e.endsWithFinalExport() })
 	return agent, driver

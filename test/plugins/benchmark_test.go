@@ -3,9 +3,7 @@ package plugins
 import (
 	"flag"
 	"fmt"
-	"io"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -20,9 +18,9 @@ import (
 )
 
 var (
-	paymentRate     = flag.Int("payment-rate", 200, "payments per second in benchmarks")
-	warmupDuration  = flag.Duration("warmup", 60*time.Second, "duration of the load before a benchmark measures")
-	measureDuration = flag.Duration("measure", 30*time.Second, "duration of a benchmark's measurement")
+	paymentRate     = flag.Int("payment-rate", 100, "payments per second in benchmarks")
+	warmupDuration  = flag.Duration("warmup", 30*time.Second, "duration of the load before a benchmark measures")
+	measureDuration = flag.Duration("measure", 20*time.Second, "duration of a benchmark's measurement")
 
 	tracings = []stack.Tracing{stack.Untraced, stack.Stock, stack.Plugin}
 )
@@ -63,93 +61,25 @@ func readCPUSeconds(b *testing.B, pid int) (seconds float64) {
 	return seconds
 }
 
-// cpuTable holds CPU microseconds per request, by subject and tracing.
-type cpuTable struct{ sync.Map }
-
-func (c *cpuTable) measureLoad(b *testing.B, tracing stack.Tracing, pids map[string]int, runLoad func(time.Duration) (requestCount int)) {
-	runLoad(*warmupDuration)
-	startSeconds := map[string]float64{}
-	for subject, pid := range pids {
-		startSeconds[subject] = readCPUSeconds(b, pid)
-	}
-	requestCount := runLoad(*measureDuration)
-	for subject, pid := range pids {
-		c.Store(subject+string(tracing), (readCPUSeconds(b, pid)-startSeconds[subject])*1e6/float64(requestCount))
-	}
-}
-
-func (c *cpuTable) printRow(subject string) {
-	getCost := func(tracing stack.Tracing) float64 {
-		cost, _ := c.Load(subject + string(tracing))
-		return cost.(float64)
-	}
-	untraced, stock, plugin := getCost(stack.Untraced), getCost(stack.Stock), getCost(stack.Plugin)
-	fmt.Printf("%-10s CPU µs per request: untraced %.1f, stock %.1f, plug-in %.1f: %+.1f%% of the stock SDK's\n",
-		subject, untraced, stock, plugin, 100*(plugin-stock)/(stock-untraced))
-}
-
-// BenchmarkServiceCPU runs three copies of the payment example side by side, one for each kind of tracing.
+// BenchmarkServiceCPU measures the HTTP services of the payment example, with each kind of tracing in turn.
 func BenchmarkServiceCPU(b *testing.B) {
-	var table cpuTable
-	var group sync.WaitGroup
-	deployments := map[stack.Tracing]*deployment{}
+	costs := map[string][]float64{} // CPU microseconds per request, in the order of tracings.
 	for _, tracing := range tracings {
-		deployments[tracing] = startDeployment(b, tracing)
-	}
-	for tracing, d := range deployments {
-		pids := map[string]int{}
-		for name, service := range d.Services {
-			pids[name] = service.Process.GetPID()
-		}
-		group.Go(func() {
-			table.measureLoad(b, tracing, pids, func(duration time.Duration) int { return d.runPayments(b, duration) })
+		b.Run(string(tracing), func(b *testing.B) {
+			d := startDeployment(b, tracing)
+			d.runPayments(b, *warmupDuration)
+			startSeconds := map[string]float64{}
+			for name, service := range d.Services {
+				startSeconds[name] = readCPUSeconds(b, service.Process.GetPID())
+			}
+			requestCount := d.runPayments(b, *measureDuration)
+			for name, service := range d.Services {
+				costs[name] = append(costs[name], (readCPUSeconds(b, service.Process.GetPID())-startSeconds[name])*1e6/float64(requestCount))
+			}
 		})
 	}
-	group.Wait()
-	for _, name := range append(slices.Clone(pluginServiceNames), "receipts") {
-		table.printRow(name)
-	}
-}
-
-// BenchmarkSpanCPU is the worst case: programs that call the tracing API in a loop, with no instrumented library.
-func BenchmarkSpanCPU(b *testing.B) {
-	const commandRate = 50
-	// The stock Java exporter drops spans at a few times this rate.
-	requestsPerCommand := map[stack.Language]int{stack.Java: 50, stack.Python: 20, stack.Node: 100}
-	mux := newPropagationMux(b)
-	mux.HandleFunc("POST /", func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) })
-	agent := httptest.NewServer(mux)
-	defer agent.Close()
-	attributes := map[string]string{"server.address": "ledger.internal"}
-	for index := range 9 {
-		attributes[fmt.Sprint("request.attribute_", index)] = "a value of 24 characters"
-	}
-	var table cpuTable
-	var group sync.WaitGroup
-	for _, l := range loaders {
-		for _, tracing := range tracings {
-			driver := startDriverProcess(b, append([]string{"OTEL_BSP_MAX_QUEUE_SIZE=16384"}, l.buildCommand(b, tracing, agent.URL)...))
-			driver.runCommand(b, command{Op: "serve"})
-			serve := command{Op: "serve", Count: requestsPerCommand[l.language], Attributes: attributes, Headers: buildInboundHeaders("retrace=" + inboundBreadcrumb)}
-			if tracing != stack.Plugin {
-				delete(serve.Headers, "tracestate")
-			}
-			var mutex sync.Mutex
-			group.Go(func() {
-				table.measureLoad(b, tracing, map[string]int{l.name: driver.process.Process.Pid}, func(duration time.Duration) int {
-					return serve.Count * runAtRate(commandRate, duration, func(int) {
-						mutex.Lock()
-						defer mutex.Unlock()
-						driver.runCommand(b, serve)
-					})
-				})
-				assert.NotRegexp(b, "(?i)dropp", readFile(b, driver.logPath))
-			})
-		}
-	}
-	group.Wait()
-	for _, l := range loaders {
-		table.printRow(l.name)
+	for _, name := range pluginServiceNames {
+		fmt.Printf("%-10s CPU µs per request with tracing %s: %.0f\n", name, tracings, costs[name])
 	}
 }
 

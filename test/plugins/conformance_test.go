@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,10 +29,12 @@ func buildInboundHeaders(traceState string) map[string]string {
 	return map[string]string{"traceparent": "00-" + inboundTraceID + "-" + inboundSpanID + "-01", "tracestate": traceState}
 }
 
-func TestExitFlushesEachSpanOnce(t *testing.T) { runForEachLoader(t, checkExitFlushesEachSpanOnce) }
+func TestExitFlushesEachSpanOnce(t *testing.T) {
+	runForEachTransport(t, loaders, checkExitFlushesEachSpanOnce)
+}
 
 func checkExitFlushesEachSpanOnce(t *testing.T, l loader) {
-	agent := startMockAgent(t)
+	agent := l.startAgent(t)
 	driver := l.startDriver(t, agent) // Its stock OTLP exporter also has the agent's URL.
 	driver.runCommand(t, command{Op: "serve", Count: 10})
 	driver.waitForExit(t)
@@ -39,7 +42,7 @@ func checkExitFlushesEachSpanOnce(t *testing.T, l loader) {
 	require.Len(t, actual.spans, 30)
 	require.Len(t, actual.filterRecords("E"), 10)
 	require.Empty(t, actual.uncountedSpans)
-	require.True(t, actual.endsWithFinalExport())
+	require.Equal(t, !l.usesQueue, actual.endsWithFinalExport())
 }
 
 // The agent can tell a killed process from an idle one only if the idle one keeps announcing a further request.
@@ -191,17 +194,20 @@ func TestWatermarkWaitsForTheBacklog(t *testing.T) {
 
 func TestTriggerResults(t *testing.T) {
 	runForEachLoader(t, func(t *testing.T, l loader) {
-		agent := startMockAgent(t)
+		agent := startMockAgentOnReservedPort(t)
 		driver := l.startDriver(t, agent)
 		traceID := driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer})["trace_id"]
 		submitTrigger := func(span, name string) map[string]string {
 			return driver.runCommand(t, command{Op: "trigger", Span: span, Name: name})
 		}
-		require.Equal(t, "accepted", submitTrigger("a", `refusé "\`)["code"])
+		require.Equal(t, map[string]string{"code": "accepted", "message": "", "stored": "false"}, submitTrigger("a", `refusé "\`))
+		require.Equal(t, "true", submitTrigger("a", "prompt")["stored"])
 		_, bodies := agent.getBodies()
-		require.JSONEq(t, `{"trace_id": "`+traceID+`", "name": "refusé \"\\"}`, bodies[0])
+		triggerID := regexp.MustCompile(`"[0-9a-f]{16}"`).FindString(bodies[0])
+		require.JSONEq(t, `{"trace_id": "`+traceID+`", "name": "refusé \"\\", "trigger_id": `+triggerID+`}`, bodies[0])
+		require.NotContains(t, bodies[1], triggerID)
 		require.Len(t, agent.takeRecords(t, 1).filterRecords("S "+traceID), 1)
-		require.Equal(t, map[string]string{"code": "overloaded", "message": "load is 2"}, submitTrigger("a", "storm"))
+		require.Equal(t, map[string]string{"code": "overloaded", "message": "load is 2", "stored": "false"}, submitTrigger("a", "storm"))
 		require.Equal(t, "invalid", submitTrigger("", "slow")["code"])
 		agent.Close()
 		require.Equal(t, "unavailable", submitTrigger("a", "slow")["code"])
@@ -225,8 +231,8 @@ func TestInvalidSettingDisablesOnlyThePlugin(t *testing.T) {
 }
 
 func TestEncoderMatchesStockExporter(t *testing.T) {
-	runForLoaders(t, append(slices.Clone(loaders), newestNodeLoader), func(t *testing.T, l loader) {
-		agent, backend := startMockAgent(t), startMockAgent(t)
+	runForEachTransport(t, append(slices.Clone(loaders), newestNodeLoader), func(t *testing.T, l loader) {
+		agent, backend := l.startAgent(t), startMockAgent(t)
 		driver := l.startDriver(t, agent, "OTEL_EXPORTER_OTLP_ENDPOINT="+backend.URL, "OTEL_SPAN_ATTRIBUTE_COUNT_LIMIT=6")
 		inbound := buildInboundHeaders("vendor=1")
 		for _, start := range []command{

@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/client"
@@ -34,13 +36,8 @@ func startDeployment(t testing.TB, tracing stack.Tracing) *deployment {
 	for _, name := range stack.Programs {
 		testutil.RequireProgram(t, stack.FindProgram(name), "see examples/README.md")
 	}
-	binaryDirectory := t.TempDir()
-	require.NoError(t, stack.BuildGoPrograms(t.Context(), repository, binaryDirectory))
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Binary: binaryDirectory + "/retrace", DataDirectory: t.TempDir(),
-		HostNames: append(slices.Clone(stack.ServiceNames), spareHost), BufferBytes: 64 * bytesize.MB, Coordinators: 3})
-	require.NoError(t, err)
-	t.Cleanup(cluster.Close)
-	services, err := stack.Start(t.Context(), repository, binaryDirectory, cluster, tracing)
+	d, binaryDirectory := startCluster(t, append(slices.Clone(stack.ServiceNames), spareHost), 64*bytesize.MB, 3)
+	services, err := stack.Start(t.Context(), repository, binaryDirectory, d.cluster, tracing)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		for _, service := range services.Services {
@@ -50,7 +47,38 @@ func startDeployment(t testing.TB, tracing stack.Tracing) *deployment {
 		}
 		services.Close()
 	})
-	return &deployment{Stack: services, cluster: cluster, coordinator: cluster.Coordinators[0].Client}
+	d.Stack = services
+	return d
+}
+
+// startCluster returns a deployment with no services.
+func startCluster(t testing.TB, hostNames []string, bufferBytes int64, coordinatorCount int) (d *deployment, binaryDirectory string) {
+	binaryDirectory = t.TempDir()
+	require.NoError(t, stack.BuildGoPrograms(t.Context(), repository, binaryDirectory))
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Binary: binaryDirectory + "/retrace", DataDirectory: t.TempDir(),
+		HostNames: hostNames, BufferBytes: bufferBytes, Coordinators: coordinatorCount})
+	require.NoError(t, err)
+	t.Cleanup(cluster.Close)
+	return &deployment{cluster: cluster, coordinator: cluster.Coordinators[0].Client}, binaryDirectory
+}
+
+func (d *deployment) findAgent(host string) *localcluster.Node {
+	return d.cluster.Agents[slices.IndexFunc(d.cluster.Agents, func(agent *localcluster.Node) bool { return agent.Host == host })]
+}
+
+// switchToOTLP restarts each plug-in with no shared directory, and with a stock exporter that points at its agent.
+func (d *deployment) switchToOTLP(t *testing.T) {
+	var group sync.WaitGroup
+	for _, service := range d.Services {
+		if service.Language != "" {
+			group.Go(func() {
+				service.Process.Stop()
+				service.Variables = []string{"RETRACE_SOCKET=" + absentSocketPath, "OTEL_TRACES_EXPORTER=otlp"}
+				assert.NoError(t, d.StartService(t.Context(), service))
+			})
+		}
+	}
+	group.Wait()
 }
 
 // generateTraceParent returns a new trace ID and the header of an outside caller that has not sampled it.

@@ -18,15 +18,27 @@ import (
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
-const repository = "../.."
+const (
+	repository       = "../.."
+	absentSocketPath = "/dev/null/agent.sock"
+)
 
 // OTLP span kinds.
 const (
+	kindInternal = 1
 	kindServer   = 2
 	kindClient   = 3
 	kindProducer = 4
 	kindConsumer = 5
 )
+
+// TestMain keeps the drivers from the socket of an agent that runs on this machine.
+func TestMain(m *testing.M) {
+	if err := os.Setenv("RETRACE_SOCKET", absentSocketPath); err != nil {
+		panic(err)
+	}
+	os.Exit(m.Run())
+}
 
 // loader is one way to load a plug-in.
 type loader struct {
@@ -38,6 +50,7 @@ type loader struct {
 	useAutoconfiguration bool
 	versions             string // Shell assignments for stack.Install.
 	runtime              string // Replaces the program node.
+	usesQueue            bool   // startAgent gives the agent a socket.
 }
 
 var (
@@ -45,10 +58,29 @@ var (
 	javaSDKLoader   = loader{name: "java_sdk", language: stack.Java, program: "mvn", application: "test/plugins/testdata/java", useAutoconfiguration: true}
 	pythonLoader    = loader{name: "python", language: stack.Python, program: "python3", application: "test/plugins/testdata/python"}
 	nodeLoader      = loader{name: "node", language: stack.Node, program: "npm", application: "examples/payments/authorizer"}
+	goLoader        = loader{name: "go"} // The Go library, which has only the queue.
+	queueLoaders    = []loader{javaAgentLoader, javaSDKLoader, pythonLoader, nodeLoader, goLoader}
 	loaders         = []loader{javaAgentLoader, javaSDKLoader, pythonLoader, nodeLoader}
 )
 
 func runForEachLoader(t *testing.T, test func(*testing.T, loader)) { runForLoaders(t, loaders, test) }
+
+// runForEachTransport also runs test with a queue. It must get its agent from startAgent.
+func runForEachTransport(t *testing.T, loaders []loader, test func(*testing.T, loader)) {
+	all := slices.Clone(loaders)
+	for _, l := range loaders {
+		l.name, l.usesQueue = l.name+"_queue", true
+		all = append(all, l)
+	}
+	runForLoaders(t, all, test)
+}
+
+func (l loader) startAgent(t testing.TB) *mockAgent {
+	if l.usesQueue {
+		return startMockAgent(t).addQueue(t)
+	}
+	return startMockAgent(t)
+}
 
 func runForLoaders(t *testing.T, loaders []loader, test func(*testing.T, loader)) {
 	t.Parallel()
@@ -72,7 +104,9 @@ type command struct {
 	Attributes map[string]string `json:"attributes,omitempty"`
 	Link       *command          `json:"link,omitempty"`
 	Links      []command         `json:"links,omitempty"`
+	TraceID    string            `json:"trace_id,omitempty"` // Of a trigger, in place of Span.
 	Count      int               `json:"count"`
+	Rate       int               `json:"rate"` // Of generate, which makes Count spans at this rate per second.
 	Name       string            `json:"name"`
 }
 
@@ -95,6 +129,9 @@ func (l loader) installDriver(t testing.TB) (directory string) {
 
 // buildCommand installs the driver and returns its arguments for env(1).
 func (l loader) buildCommand(t testing.TB, tracing stack.Tracing, agentURL string) []string {
+	if l.name == goLoader.name {
+		return []string{testutil.BuildProgram(t, "testdata/go")}
+	}
 	directory := l.installDriver(t)
 	arguments := []string{"-Xlog:disable", "-Xlog:all=warning:stderr", "driver.Driver"} // The JVM's default is stdout, which carries the responses.
 	switch {
@@ -119,7 +156,14 @@ func (l loader) buildCommand(t testing.TB, tracing stack.Tracing, agentURL strin
 
 // startDriver runs the driver with the plug-in. variables override the default environment.
 func (l loader) startDriver(t *testing.T, agent *mockAgent, variables ...string) *driver {
-	arguments := l.buildCommand(t, stack.Plugin, agent.URL)
+	if agent.queue != nil {
+		variables = append(variables, "RETRACE_SOCKET="+agent.queue.Options.SocketPath)
+	}
+	return l.startDriverWithURL(t, agent.URL, variables...)
+}
+
+func (l loader) startDriverWithURL(t testing.TB, agentURL string, variables ...string) *driver {
+	arguments := l.buildCommand(t, stack.Plugin, agentURL)
 	programIndex := slices.IndexFunc(arguments, func(argument string) bool { return !slices.Contains([]byte(argument), '=') })
 	return startDriverProcess(t, slices.Insert(arguments, programIndex, variables...))
 }
@@ -145,11 +189,22 @@ func startDriverProcess(t testing.TB, arguments []string) *driver {
 	return d
 }
 
-func (d *driver) runCommand(t testing.TB, c command) (result map[string]string) {
+func (d *driver) runCommand(t testing.TB, c command) map[string]string {
+	t.Helper()
+	defer time.AfterFunc(testutil.Timeout, func() { _ = d.process.Process.Kill() }).Stop() // A large command can block.
+	d.sendCommand(t, c)
+	return d.readResult(t)
+}
+
+func (d *driver) sendCommand(t testing.TB, c command) {
+	t.Helper()
+	require.NoError(t, json.NewEncoder(d.input).Encode(c))
+}
+
+func (d *driver) readResult(t testing.TB) (result map[string]string) {
 	t.Helper()
 	defer time.AfterFunc(testutil.Timeout, func() { _ = d.process.Process.Kill() }).Stop()
-	require.NoError(t, json.NewEncoder(d.input).Encode(c))
-	require.NoError(t, d.output.Decode(&result), "response to %s", c.Op)
+	require.NoError(t, d.output.Decode(&result), "response of the driver")
 	return result
 }
 

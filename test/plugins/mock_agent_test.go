@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -13,8 +14,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
@@ -44,6 +47,9 @@ type mockAgent struct {
 	isUnavailable atomic.Bool
 	isCollector   atomic.Bool // An ordinary OTLP collector, which has no /api/v1/propagation.
 
+	queue      *queueAgent // Nil without addQueue.
+	drainQueue func()      // It adds to exports.
+
 	mutex         sync.Mutex
 	exports       exports
 	refusedBodies []string
@@ -52,6 +58,19 @@ type mockAgent struct {
 
 func startMockAgent(t testing.TB) *mockAgent {
 	agent := newMockAgent(t, newPropagationMux(t))
+	agent.Start()
+	return agent
+}
+
+// startMockAgentOnReservedPort returns an agent whose port no other test can get after its Close.
+func startMockAgentOnReservedPort(t testing.TB) *mockAgent {
+	ports, release, err := localcluster.ReservePorts(1)
+	require.NoError(t, err)
+	t.Cleanup(release)
+	agent := newMockAgent(t, newPropagationMux(t))
+	require.NoError(t, agent.Listener.Close())
+	agent.Listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", ports[0]))
+	require.NoError(t, err)
 	agent.Start()
 	return agent
 }
@@ -69,6 +88,11 @@ func newMockAgent(t testing.TB, mux *http.ServeMux) *mockAgent {
 		case request.URL.Path == "/api/v1/triggers":
 			agent.triggerBodies = append(agent.triggerBodies, string(body))
 			writer.WriteHeader(http.StatusAccepted)
+			if strings.Contains(string(body), "prompt") { // A released agent has no such field.
+				_, _ = io.WriteString(writer, `{"stored": true}`)
+			} else {
+				_, _ = io.WriteString(writer, `{}`)
+			}
 		case agent.isUnavailable.Load():
 			agent.refusedBodies = append(agent.refusedBodies, string(body))
 			writer.WriteHeader(http.StatusServiceUnavailable)
@@ -159,6 +183,9 @@ func (a *mockAgent) takeExports(t testing.TB, isReady func(exports) bool) (taken
 	testutil.WaitUntil(t, "the expected exports arrive", func() bool {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
+		if a.queue != nil {
+			a.drainQueue()
+		}
 		if !isReady(a.exports) {
 			return false
 		}

@@ -31,6 +31,13 @@ func TestPaymentExample(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, stack.Plugin)
 	t.Run("failed and slow payments", d.checkTriggeredPayments)
+	t.Run("rolling agent upgrade", d.checkRollingUpgrade)
+	for _, service := range d.Services {
+		require.NotContains(t, readFile(t, service.Process.LogPath), "uses OTLP")
+	}
+
+	d.switchToOTLP(t) // The other cases are harder with no queue.
+	t.Run("failed and slow payments over OTLP", d.checkTriggeredPayments)
 
 	lateID := d.requirePayment(t, "card=declined&broker_delay_ms=60000", http.StatusPaymentRequired)
 	earlyTrace := d.waitForTrace(t, lateID, expectMissing("checkout call_unresolved"))
@@ -43,7 +50,7 @@ func TestPaymentExample(t *testing.T) {
 	for _, name := range pluginServiceNames {
 		t.Run("queue overflow in "+name, func(t *testing.T) { d.checkQueueOverflow(t, name) })
 	}
-	t.Run("rolling agent upgrade", d.checkRollingUpgrade)
+	t.Run("rolling agent upgrade over OTLP", d.checkRollingUpgrade)
 	for _, name := range pluginServiceNames {
 		t.Run("no plug-in in "+name, func(t *testing.T) {
 			d.restartService(t, name, func(service *stack.Service) { service.Tracing = stack.Stock })
@@ -119,10 +126,7 @@ func (d *deployment) checkKilledServices(t *testing.T) {
 		d.triggerTrace(t, id)
 		require.NoError(t, d.StartService(t.Context(), service))
 		<-lossEnded
-		expectedEntries := []string{name + " still_running"}
-		if name != "ledger" { // A plug-in that sends no final export leaves a loss interval.
-			expectedEntries = []string{name + " spans_dropped"}
-		}
+		expectedEntries := []string{name + " spans_dropped"}
 		if name == "checkout" { // The span that would count as the root is absent.
 			expectedEntries = slices.Insert(expectedEntries, 0, "checkout parent_not_found")
 		}
@@ -135,7 +139,7 @@ func (d *deployment) checkKilledServices(t *testing.T) {
 				return expectMissing(expectedEntries...)(trace)
 			})
 		})
-		if name != "ledger" {
+		if name != "ledger" { // A plug-in that sends no final export leaves a loss interval.
 			earlierEntries = append(earlierEntries, name+" spans_dropped confirmed=false")
 		}
 	}
@@ -170,7 +174,9 @@ func (d *deployment) checkConsumerAfterKills(t *testing.T, id client.TraceID) {
 
 func (d *deployment) checkQueueOverflow(t *testing.T, name string) {
 	// The start of a visit fills this queue, so it drops all but a few spans.
-	d.restartService(t, name, func(service *stack.Service) { service.Variables = []string{"RETRACE_MAX_QUEUE_SIZE=1"} })
+	d.restartService(t, name, func(service *stack.Service) {
+		service.Variables = append(slices.Clone(service.Variables), "RETRACE_MAX_QUEUE_SIZE=1")
+	})
 	id := d.requirePayment(t, "", http.StatusOK)
 	d.triggerTrace(t, id)
 	d.waitForTrace(t, id, func(trace *client.Trace) error {

@@ -8,11 +8,11 @@ import (
 )
 
 func TestExistingPipelineKeepsItsSamplingAndHeaders(t *testing.T) {
-	runForEachLoader(t, checkExistingPipeline)
+	runForEachTransport(t, loaders, checkExistingPipeline)
 }
 
 func checkExistingPipeline(t *testing.T, l loader) {
-	agent, backend := startMockAgent(t), startMockAgent(t)
+	agent, backend := l.startAgent(t), startMockAgent(t)
 	driver := l.startDriver(t, agent, "OTEL_EXPORTER_OTLP_ENDPOINT="+backend.URL,
 		"OTEL_TRACES_SAMPLER=parentbased_always_off", "OTEL_PROPAGATORS=tracecontext,baggage,b3")
 	driver.waitForToken(t, agent)

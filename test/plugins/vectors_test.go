@@ -56,8 +56,8 @@ func (b bindings) requireMatch(t *testing.T, pattern, actual string) {
 }
 
 func TestVectors(t *testing.T) {
-	runForEachLoader(t, func(t *testing.T, l loader) {
-		agent := startMockAgent(t)
+	runForEachTransport(t, loaders, func(t *testing.T, l loader) {
+		agent := l.startAgent(t)
 		driver := l.startDriver(t, agent)
 		driver.waitForToken(t, agent)
 		for _, scenario := range readVectors(t).Scenarios {

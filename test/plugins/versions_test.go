@@ -47,6 +47,8 @@ func TestSupportedVersions(t *testing.T) {
 	}, func(t *testing.T, l loader) {
 		checkExistingPipeline(t, l)
 		checkExitFlushesEachSpanOnce(t, l)
+		l.usesQueue = true
+		checkExistingPipeline(t, l)
 	})
 }
 

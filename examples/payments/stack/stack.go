@@ -116,7 +116,7 @@ func (s *Stack) startComponents(ctx context.Context, repository string, cluster 
 
 // StartService starts a service that is not running, and waits until it listens.
 func (s *Stack) StartService(ctx context.Context, service *Service) (err error) {
-	command := []string{"RETRACE_SOCKET=" + service.Agent.SocketPath, filepath.Join(s.binaryDirectory, "ledger")}
+	command := []string{filepath.Join(s.binaryDirectory, "ledger")}
 	if directory, found := s.applications[service.Language]; found {
 		arguments := map[Language][]string{
 			Java: {"-Dsun.net.httpserver.nodelay=true", "example.Checkout"},
@@ -126,7 +126,10 @@ func (s *Stack) StartService(ctx context.Context, service *Service) (err error) 
 		}
 		command = BuildCommand(service.Language, service.Tracing, directory, service.Agent.HTTPURL, arguments[service.Language]...)
 	}
-	variables := []string{"OTEL_SERVICE_NAME=" + service.Name, fmt.Sprint("PORT=", service.Port)}
+	variables := []string{"OTEL_SERVICE_NAME=" + service.Name, "RETRACE_SOCKET=" + service.Agent.SocketPath, fmt.Sprint("PORT=", service.Port)}
+	if service.Tracing == Plugin {
+		variables = append(variables, "OTEL_TRACES_EXPORTER=none") // The example has no second back end.
+	}
 	service.Process, err = s.startProcess(ctx, service.Name, service.Port, slices.Concat(s.variables, variables, service.Variables, command)...)
 	return err
 }

@@ -6,6 +6,7 @@ const readline = require('node:readline');
 const { Worker } = require('node:worker_threads');
 const { trigger } = require('@dalmora-pay/retrace-otel');
 const { ROOT_CONTEXT, SpanKind, context, propagation, trace } = require('@opentelemetry/api');
+const { generateSpans } = require('./span_generator');
 
 const tracer = trace.getTracer('driver');
 const spans = {};
@@ -28,12 +29,12 @@ const carriers = {
 };
 
 const operations = {
-  start({ span, kind, parent, headers, link, links: linked = link ? [link] : [], attributes }) {
+  start({ span, kind, parent, headers, link, links: linked = link ? [link] : [], attributes, scope }) {
     const parentContext = getParent({ parent, headers });
     const links = linked.map((message) => ({ context: trace.getSpanContext(getParent(message)) }));
-    spans[span] = tracer.startSpan(span, { kind: kind - 1, attributes, links }, parentContext);
+    spans[span] = (scope ? trace.getTracer(scope) : tracer).startSpan(span, { kind: kind - 1, attributes, links }, parentContext);
     const { traceId, spanId } = spans[span].spanContext();
-    return { trace_id: traceId, span_id: spanId };
+    return { trace_id: traceId, span_id: spanId, own_tracer: String(!spans[span]._spanProcessor?._spanProcessors) };
   },
   inject({ span, headers = {} }) {
     propagation.inject(getContext(spans[span]), headers);
@@ -41,6 +42,7 @@ const operations = {
   },
   add_links: ({ span, links }) => void spans[span].addLinks(links.map((message) => ({ context: trace.getSpanContext(getParent(message)) }))),
   end: ({ span }) => spans[span].end(),
+  generate: ({ count, rate }) => generateSpans(tracer, count, rate),
   flush: () => trace.getTracerProvider().getDelegate().forceFlush(),
   link_without_context: () => tracer.startSpan('a', { links: [{ context: undefined }] }).end(),
   link_with_text_state: () => tracer.startSpan('a', { links: [{ context: { traceId: 'ab'.repeat(16), spanId: 'cd'.repeat(8), traceState: 'a=b' } }] }).end(),
@@ -48,8 +50,8 @@ const operations = {
     propagation.disable();
     propagation.setGlobalPropagator(new (require('@opentelemetry/sdk-node').core.W3CTraceContextPropagator)());
   },
-  async terminate_worker() {
-    const worker = new Worker(require.resolve('./worker.js'));
+  async terminate_worker({ name }) {
+    const worker = new Worker(require.resolve('./worker.js'), { workerData: name });
     await once(worker, 'message');
     await worker.terminate();
   },
@@ -84,9 +86,9 @@ const operations = {
     tracer.startSpan('server', { kind: SpanKind.SERVER }, propagation.extract(ROOT_CONTEXT, carrier, getter)).end();
     return { tracestate: getter.get(carrier, 'tracestate') };
   },
-  async trigger({ span, name }) {
-    const { code, message } = await context.with(getContext(spans[span]), () => trigger(name));
-    return { code, message };
+  async trigger({ span, name, trace_id: traceId }) {
+    const { code, message, stored } = await context.with(getContext(spans[span]), () => trigger(name, traceId));
+    return { code, message, stored: String(stored) };
   },
 };
 

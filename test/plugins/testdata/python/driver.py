@@ -6,6 +6,8 @@ import os
 import signal
 import sys
 import threading
+import time
+from contextlib import suppress
 from importlib import import_module
 from types import MappingProxyType
 
@@ -15,6 +17,7 @@ from opentelemetry.propagators.composite import CompositePropagator
 from opentelemetry.propagators.textmap import default_getter, default_setter
 from opentelemetry.trace import Link, SpanKind
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
+from span_generator import generate_spans
 
 import retrace_otel
 
@@ -51,7 +54,8 @@ def start_span(command):
     name = command["span"]
     spans[name] = scoped.start_span(name, parent, SpanKind(command["kind"] - 1), command.get("attributes"), links)
     context = spans[name].get_span_context()
-    return {"trace_id": f"{context.trace_id:032x}", "span_id": f"{context.span_id:016x}"}
+    own_tracer = json.dumps(type(spans[name]).__name__ == "DirectSpan")
+    return {"trace_id": f"{context.trace_id:032x}", "span_id": f"{context.span_id:016x}", "own_tracer": own_tracer}
 
 
 def serve_requests(command):
@@ -64,6 +68,35 @@ def serve_requests(command):
             tracer.start_as_current_span("client", kind=SpanKind.CLIENT, attributes=attributes),
         ):
             propagate.inject({})
+
+
+def serve_with_signals(command):
+    """A timer's handler alternately ends a span and raises an exception."""
+    state = {"is_serving": False, "count": 0}
+
+    def handle_signal(*_):
+        state["count"] += 1
+        if state["is_serving"]:
+            state["is_serving"] = False
+            if state["count"] % 2:
+                raise KeyboardInterrupt
+            tracer.start_span("handler", Context()).end()
+
+    signal.signal(signal.SIGALRM, handle_signal)
+    signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+    while state["count"] < command["count"]:
+        with suppress(KeyboardInterrupt):
+            state["is_serving"] = True
+            tracer.start_span("server", Context()).end()
+            state["is_serving"] = False
+    signal.setitimer(signal.ITIMER_REAL, 0)
+
+
+def fork_idle_child():
+    if (pid := os.fork()) == 0:
+        time.sleep(600)
+        os._exit(0)
+    return {"pid": str(pid)}
 
 
 def kill_after_span(command):
@@ -121,6 +154,12 @@ def run_command(command):
             set_all_fields(spans[command["span"]])
         case "serve":
             serve_requests(command)
+        case "serve_with_signals":
+            serve_with_signals(command)
+        case "fork_idle_child":
+            result = fork_idle_child()
+        case "generate":
+            generate_spans(tracer, command["count"], command["rate"])
         case "flush":
             result = {"is_flushed": str(trace.get_tracer_provider().force_flush(3_600_000))}
         case "trigger_after_main_thread":
@@ -144,7 +183,8 @@ def run_command(command):
             result = receive_request(command["name"], command["headers"])
         case "trigger":
             with trace.use_span(spans.get(command.get("span"), trace.INVALID_SPAN)):
-                result = vars(retrace_otel.trigger(command["name"]).result())
+                outcome = retrace_otel.trigger(command["name"], command.get("trace_id")).result()
+                result = {"code": outcome.code, "message": outcome.message, "stored": json.dumps(outcome.stored)}
     return result
 
 

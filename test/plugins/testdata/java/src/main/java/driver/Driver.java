@@ -3,6 +3,7 @@ package driver;
 import com.dalmorapay.retrace.Retrace;
 import com.dalmorapay.retrace.TriggerResult;
 import com.google.gson.Gson;
+import com.google.gson.annotations.SerializedName;
 import io.opentelemetry.api.GlobalOpenTelemetry;
 import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.common.Value;
@@ -35,7 +36,9 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       Map<String, String> attributes,
       Command link,
       List<Command> links,
+      @SerializedName("trace_id") String traceId,
       int count,
+      int rate,
       String name) {}
 
   /** A class of its own, so that the driver also loads with an API that lacks Value. */
@@ -86,20 +89,27 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       case "end" -> spans.get(command.span).end();
       case "set_all_fields" -> setAllFields(spans.get(command.span));
       case "serve" -> serveRequests(command);
+      case "generate" -> new SpanGenerator(tracer).generateSpans(command.count, command.rate);
       case "flush" -> SdkFlush.flushProvider();
       case "end_after_shutdown" ->
           Runtime.getRuntime().addShutdownHook(new Thread(() -> endAfterShutdown(command.span)));
       case "serve_after_shutdown" ->
           Runtime.getRuntime().addShutdownHook(new Thread(() -> serveAfterShutdown(command)));
       case "receive" -> result = Map.of("tracestate", receiveRequest(command));
-      case "trigger" -> {
-        TriggerResult outcome =
-            getContext(command.span).wrapSupplier(() -> Retrace.trigger(command.name)).get().join();
-        result = Map.of("code", outcome.getCode(), "message", outcome.getMessage());
-      }
+      case "trigger" -> result = submitTrigger(command);
       default -> throw new IllegalArgumentException("unknown op " + command.op);
     }
     return result;
+  }
+
+  private Map<String, String> submitTrigger(Command command) {
+    Context context = getContext(command.span);
+    TriggerResult outcome =
+        command.traceId == null
+            ? context.wrapSupplier(() -> Retrace.trigger(command.name)).get().join()
+            : Retrace.trigger(command.name, command.traceId).join();
+    String stored = String.valueOf(outcome.isStored());
+    return Map.of("code", outcome.getCode(), "message", outcome.getMessage(), "stored", stored);
   }
 
   /** Ends a span once the SDK has skipped one of its children, and flushes with a trigger. */
