@@ -18,26 +18,38 @@ const (
 // and Order apply to the spans of that service, or to those of Operation, and otherwise to the whole trace.
 type Query struct {
 	From, To      time.Time // From <= time of the first accepted trigger < To.
+	TraceQL       string    // It has to select a span. OrderSlowest then applies to the longest such span.
 	Trigger       string
 	Service       string
-	Operation     string // The name of an entry span of Service.
+	Operation     string   // The name of an entry span of Service.
+	OtherTriggers []string // A trace needs these too.
+	OtherServices []string // These have to take part too.
 	Status        string
+	Gap           string
 	ConfirmedLoss *bool
 	HasError      bool
 	MinDuration   time.Duration
 	MaxDuration   time.Duration
-	Attributes    []string // Each is KEY=VALUE, for an indexed key.
+	Attributes    []string // Each is KEY=VALUE.
 	Order         string   // OrderNewest if empty.
 	Limit         int
 	PageToken     string // The NextPageToken of the previous page.
+	// ReadTime is the time after which a search that reads spans returns what it has. Zero selects 10 s.
+	ReadTime time.Duration
 }
 
 // Page is one page of search results.
 type Page struct {
 	Traces        []Summary `json:"traces"`
 	NextPageToken string    `json:"next_page_token,omitempty"` // Empty on the last page. An earlier page may be short or empty.
-	// PossibleMatches lists up to 10 traces in the page's range that have too many distinct values to index them all, and
-	// that match apart from Operation and Attributes.
+	// CoveredFrom and CoveredTo bound the acceptance times that this page covers. A zero CoveredFrom is the oldest stored trace.
+	CoveredFrom time.Time `json:"covered_from,omitzero"`
+	CoveredTo   time.Time `json:"covered_to,omitzero"`
+	// TimedOut says that Query.ReadTime ended the page, so older traces may match although it is short.
+	TimedOut bool `json:"timed_out,omitempty"`
+	// PossibleMatches is empty.
+	//
+	// Deprecated: A search finds every match.
 	PossibleMatches []TraceID `json:"possible_matches,omitempty"`
 }
 
@@ -57,8 +69,24 @@ type Summary struct {
 	Services      []string  `json:"services"`
 	TriggerNames  []string  `json:"trigger_names"`
 	// SpanDurationMS is the duration of the longest selected span. It is nil unless the query has Service with HasError, a
-	// duration or OrderSlowest.
+	// duration or OrderSlowest, or TraceQL with OrderSlowest.
 	SpanDurationMS *float64 `json:"span_duration_ms,omitempty"`
+	// MatchedSpans has the first three of the MatchedSpanCount spans that Query.TraceQL selects.
+	MatchedSpans     []MatchedSpan `json:"matched_spans,omitempty"`
+	MatchedSpanCount int           `json:"matched_span_count,omitempty"`
+}
+
+// MatchedSpan describes a span in search results. Names and values are cut after 256 bytes.
+type MatchedSpan struct {
+	SpanID     string    `json:"span_id"`
+	Name       string    `json:"name"`
+	Service    string    `json:"service"`
+	Host       string    `json:"host"`
+	HasError   bool      `json:"has_error"`
+	Start      time.Time `json:"start"`
+	DurationMS float64   `json:"duration_ms"`
+	// Attributes has those that the query tests, and the fields of its select().
+	Attributes map[string]string `json:"attributes,omitempty"`
 }
 
 // ListTraces returns one page of the traces that match query.
@@ -80,6 +108,9 @@ func (query Query) encode() string {
 	setIf(query.Service != "", "service", query.Service)
 	setIf(query.Operation != "", "operation", query.Operation)
 	setIf(query.Status != "", "status", query.Status)
+	setIf(query.Gap != "", "gap", query.Gap)
+	setIf(query.TraceQL != "", "q", query.TraceQL)
+	setIf(query.ReadTime != 0, "read_time", query.ReadTime.String())
 	setIf(query.HasError, "has_error", "true")
 	setIf(query.MinDuration != 0, "min_duration", query.MinDuration.String())
 	setIf(query.MaxDuration != 0, "max_duration", query.MaxDuration.String())
@@ -89,5 +120,7 @@ func (query Query) encode() string {
 	if query.ConfirmedLoss != nil {
 		values.Set("confirmed_loss", strconv.FormatBool(*query.ConfirmedLoss))
 	}
+	values["trigger"] = append(values["trigger"], query.OtherTriggers...)
+	values["service"] = append(values["service"], query.OtherServices...)
 	return values.Encode()
 }

@@ -90,7 +90,7 @@ func TestSearchPages(t *testing.T) {
 	expected := client.Page{Traces: []client.Summary{{
 		TraceID: otlptest.NewTraceID(completeTrace), Status: "complete", AcceptedAt: time.UnixMicro(1).UTC(), DurationMS: 1.5,
 		RootService: "shop/web", RootName: "checkout", Services: []string{"shop/web"}, TriggerNames: []string{},
-	}}}
+	}}, CoveredTo: time.UnixMicro(3).UTC()}
 	if len(first.Traces) != 1 || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("pages are %+v and %+v, expected one trace and %+v", first, actual, expected)
 	}
@@ -112,14 +112,19 @@ func TestEverySearchFieldReachesTheBackend(t *testing.T) {
 	backend, from, to := newFakeBackend(), time.UnixMilli(1001).UTC(), time.UnixMilli(2002).UTC()
 	_, err := client.New(startServer(t, backend, ""), "").ListTraces(t.Context(), client.Query{
 		From: from, To: to, Trigger: "a&b", Service: "web", Operation: "GET /", Status: "incomplete", ConfirmedLoss: new(false),
+		TraceQL: "{ .a = 1 }", Gap: "none", OtherTriggers: []string{"c"}, OtherServices: []string{"db"}, ReadTime: time.Second,
 		HasError: true, MinDuration: time.Microsecond, MaxDuration: time.Hour, Attributes: []string{"payment.id=x=="}, Limit: 7,
 	})
 	require.NoError(t, err)
 	checkQuery(t, *backend.lastQuery.Load(),
-		model.Query{From: from, To: to, Status: model.StatusIncomplete, ConfirmedLoss: new(false), MinDuration: time.Microsecond, Limit: 8},
-		map[model.TermKind]string{
-			model.TermTrigger: "a&b", model.TermService: "web", model.TermOperation: "web\x00GET /", model.TermError: "", model.TermAttribute: "payment.id\x00x==",
-		})
+		model.Query{From: from, To: to, Status: model.StatusIncomplete, Gap: model.GapNone, ConfirmedLoss: new(false), Limit: 8},
+		map[model.TermKind]string{model.TermTrigger: "a&bc", model.TermService: "webdb", model.TermError: ""})
+	require.Equal(t, time.Second, backend.lastSearch.Load().Timeout)
+	require.Equal(t, []string{
+		`{ .a = 1 }`,
+		`{ resource.service.name = "web" && name = "GET /" && span.retrace.entry && status = error && duration >= 1000ns } | max(duration) <= 3600000000000ns`,
+		`{ (.payment.id = "x==" || event.payment.id = "x==" || instrumentation.payment.id = "x==") }`,
+	}, backend.lastSearch.Load().Queries)
 	checkResponse(t, startServer(t, backend, "")+"/api/v1/traces?max_duration=1h", 200, "traces") // With a service it bounds spans, not the index.
 	checkQuery(t, *backend.lastQuery.Load(), model.Query{MaxDuration: time.Hour, Limit: defaultPageSize + 1}, map[model.TermKind]string{})
 }
@@ -128,8 +133,12 @@ func TestSearchIgnoresSpaceUnlessItIsQuoted(t *testing.T) {
 	backend := newFakeBackend()
 	parameters := url.Values{"service": {" web\u00a0"}, "trigger": {`"slow "`}, "attribute": {"payment.id = 7 "}, "min_duration": {"300 ms"}, "order": {"slowest"}}
 	checkResponse(t, startServer(t, backend, "")+"/api/v1/traces?"+parameters.Encode(), 200, "traces")
-	checkQuery(t, *backend.lastQuery.Load(), model.Query{MinDuration: 300 * time.Millisecond, SlowestFirst: true, EndPositions: []int64{0, 300}, Limit: defaultPageSize + 1},
-		map[model.TermKind]string{model.TermService: "web", model.TermTrigger: "slow ", model.TermAttribute: "payment.id\x007"})
+	checkQuery(t, *backend.lastQuery.Load(), model.Query{SlowestFirst: true, EndPositions: []int64{0, 300}, Limit: defaultPageSize + 1},
+		map[model.TermKind]string{model.TermService: "web", model.TermTrigger: "slow "})
+	require.Equal(t, []string{
+		`{ resource.service.name = "web" && duration >= 300000000ns }`,
+		`{ (.payment.id = "7" || .payment.id = 7 || event.payment.id = "7" || event.payment.id = 7 || instrumentation.payment.id = "7" || instrumentation.payment.id = 7) }`,
+	}, backend.lastSearch.Load().Queries)
 }
 
 func TestInvalidSearchNamesTheCause(t *testing.T) {
@@ -137,7 +146,8 @@ func TestInvalidSearchNamesTheCause(t *testing.T) {
 	for query, expected := range map[string]string{
 		"services=web": "unknown parameter", "limit=1001": "1 to 1000", "from=yesterday": "RFC 3339", "min_duration=5": "250ms",
 		"status=done": "collecting, complete or incomplete", "operation=x": "requires the parameter service", "attribute=x": "KEY=VALUE",
-		"attribute=user.id=1": "--indexed-attributes", "page_token=1": "next_page_token", "confirmed_loss=yes": "true or false", "trigger=%zz": "escape",
+		"q={a}": "line 1, column 2", "q={}|rate()": "retrace metrics", "gap=yes": "none, suspected or confirmed", "read_time=1h": "at most 50s",
+		"page_token=1": "next_page_token", "confirmed_loss=yes": "true or false", "trigger=%zz": "escape",
 		"status=complete&status=incomplete": "expected at most 1", "order=oldest": "newest or slowest", "min_duration=2s&max_duration=1s": "is above",
 		"from=2027-01-08T10:00:01Z&to=2027-01-08T10:00:00Z": "is after",
 	} {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
+	"github.com/dalmora-pay/retrace/internal/traceql"
 )
 
 // auditTraces names the traces whose spans a request reads, after the search that selected them, which may be empty.
@@ -30,6 +31,8 @@ func describeSearch(parameters url.Values) string {
 				continue
 			case name == "attribute":
 				value, _, _ = strings.Cut(value, "=")
+			case name == "q":
+				value = describeTraceQL(value)
 			case name == "operation":
 				value = "omitted"
 			}
@@ -37,4 +40,16 @@ func describeSearch(parameters url.Values) string {
 		}
 	}
 	return described.Encode()
+}
+
+// describeTraceQL returns the fields that a valid query tests.
+func describeTraceQL(text string) string {
+	var names []string
+	if parsed, err := traceql.Parse(text); err == nil {
+		for field := range parsed.IterateFields() {
+			names = append(names, field.String())
+		}
+	}
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), ",")
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 	"github.com/dalmora-pay/retrace/internal/otlp/block"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/query"
+	"github.com/dalmora-pay/retrace/internal/query/spanindex"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
@@ -41,9 +44,11 @@ type fakeBackend struct {
 	traces      map[model.TraceID]model.StoredTrace
 	headers     []model.TraceHeader // Newest first.
 	status      model.ClusterStatus
-	service     string // Of the spans that addTrace adds.
-	isTruncated bool   // Of every list.
+	service     string        // Of the spans that addTrace adds.
+	isTruncated bool          // Of every list.
+	readDelay   time.Duration // Of each trace that a query reads.
 	lastQuery   atomic.Pointer[model.Query]
+	lastSearch  atomic.Pointer[query.SearchRequest]
 }
 
 func newSpan(name string, number, parentNumber int) *tracepb.Span {
@@ -94,7 +99,11 @@ func (b *fakeBackend) addTrace(number int, missing []manifest.Missing, spans ...
 		span.TraceId = id[:]
 		encoder.AddSpan(otlptest.NewSource(b.service), otlptest.Marshal(span))
 	}
-	header := model.TraceHeader{TraceID: id, Revision: 1, Status: description.Status, AcceptedAtUnixMicro: int64(number), EndUnixNano: 1_500_000}
+	header := model.TraceHeader{TraceID: id, Revision: 1, Status: description.Status, AcceptedAtUnixMicro: int64(number),
+		StartUnixNano: baseUnixNano + 1_000_000, EndUnixNano: baseUnixNano + 2_500_000}
+	if len(missing) > 0 {
+		header.Terms = model.AppendTerm(header.Terms, model.TermError, "")
+	}
 	header.Terms = model.AppendTerm(header.Terms, model.TermService, "shop/web")
 	header.Terms = model.AppendTerm(header.Terms, model.TermOperation, "shop/web\x00checkout")
 	header.Terms = model.AppendTerm(header.Terms, model.TermRoot, "shop/web\x00checkout")
@@ -118,9 +127,6 @@ func (b *fakeBackend) ForEachTrace(_ context.Context, ids []model.TraceID, visit
 
 // Search applies only the cursor and the limit.
 func (b *fakeBackend) Search(_ context.Context, query model.Query) (headers []model.TraceHeader, _ error) {
-	if query.Terms.Contains(model.TermOverflow, nil) {
-		return nil, nil
-	}
 	b.lastQuery.Store(&query)
 	for _, header := range b.headers {
 		if len(headers) < query.Limit && (query.After == nil || header.AcceptedAtUnixMicro < query.After.AcceptedAtUnixMicro) {
@@ -134,7 +140,32 @@ func (b *fakeBackend) ListTerms(_ context.Context, kind model.TermKind, prefix s
 	return model.TermList{Truncated: b.isTruncated, Values: slices.DeleteFunc(b.headers[0].Terms.ListValues(kind), func(value string) bool { return !strings.HasPrefix(value, prefix) })}, nil
 }
 
-func (*fakeBackend) GetIndexedAttributes() []string { return []string{"payment.id"} }
+func (*fakeBackend) CountShards() (int, error) { return 1, nil }
+
+func (b *fakeBackend) SearchShard(ctx context.Context, _ int, request query.SearchRequest) (query.SearchResult, error) {
+	b.lastSearch.Store(&request)
+	b.lastQuery.Store(&request.Traces)
+	return query.NewEngine(nil).Search(ctx, b, request)
+}
+
+func (b *fakeBackend) AggregateShard(ctx context.Context, _ int, request query.AggregateRequest) (query.Aggregate, error) {
+	return query.NewEngine(nil).Aggregate(ctx, b, request)
+}
+
+// ListParts makes every trace a candidate.
+func (b *fakeBackend) ListParts(context.Context, *spanindex.Selection) ([]spanindex.Part, error) {
+	var candidates []spanindex.Candidate
+	for _, header := range b.headers {
+		candidates = append(candidates, spanindex.Candidate{TraceID: header.TraceID, AcceptedAtUnixMicro: header.AcceptedAtUnixMicro, MaxSpanDuration: model.MaxTraceDuration})
+	}
+	load := func(context.Context) ([]spanindex.Part, []spanindex.Candidate, error) { return nil, candidates, nil }
+	return []spanindex.Part{{MaxAcceptedAt: candidates[0].AcceptedAtUnixMicro, Load: load}}, nil
+}
+
+func (b *fakeBackend) ReadTraces(_ context.Context, ids []model.TraceID, _ []int64, _ bool) ([]model.StoredTrace, error) {
+	time.Sleep(b.readDelay)
+	return []model.StoredTrace{b.traces[ids[0]]}, nil
+}
 
 func (b *fakeBackend) ListUnresolved(context.Context) client.UnresolvedList {
 	return client.UnresolvedList{Unresolved: []client.Unresolved{}, Truncated: b.isTruncated}

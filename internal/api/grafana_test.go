@@ -2,13 +2,13 @@ package api
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
 	"net/url"
 	"strings"
 	"testing"
-	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/client"
-	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 )
 
@@ -46,12 +45,17 @@ func TestJaegerSearch(t *testing.T) {
 	checkResponse(t, base+"/jaeger/api/services/shop%2Fweb/operations", 200, `"data":["checkout"]`)
 	checkResponse(t, base+"/jaeger/api/services/shop/operations", 200, `"data":[]`)
 	checkResponse(t, base+"/jaeger/api/traces?tags=error", 400, "JSON object")
-	checkResponse(t, base+"/api/traces?service=web&limit=0", 200, `"total":2`)
-	checkResponse(t, base+"/jaeger/api/traces?service=shop/web&start=1000001&end=2000000&lookback=custom&minDuration=1.2ms&maxDuration=&limit=1"+
-		"&tag=retrace.trigger:slow&tags="+url.QueryEscape(`{"error":"true","payment.id":"7"}`), 200, `"total":1`, `"operationName":"checkout"`)
-	checkQuery(t, *backend.lastQuery.Load(),
-		model.Query{From: time.UnixMicro(1000001).UTC(), To: time.UnixMicro(2000000).UTC(), MinDuration: 1200 * time.Microsecond, Limit: 1},
-		map[model.TermKind]string{model.TermService: "shop/web", model.TermTrigger: "slow", model.TermError: "", model.TermAttribute: "payment.id\x007"})
+	checkResponse(t, base+"/api/traces?service=shop/web&limit=0", 200, `"total":2`)
+	// The first span starts at 1 ms and the failed one at 2 ms. Both last 5 ms. One span has to satisfy every condition.
+	for parameters, expectedCount := range map[string]int{
+		"start=1800000000001000&end=1800000000001001&lookback=custom&minDuration=1.2ms&maxDuration=": 2,
+		"start=1800000000001001": 1, "end=1800000000001000": 0, "limit=1": 1, "minDuration=5.1ms": 0, "maxDuration=4ms": 0,
+		"tags=" + url.QueryEscape(`{"error":"true","attempt":"3"}`): 1, "tag=error:true&operation=checkout": 0, "tag=error:false": 2,
+		"operation=" + url.QueryEscape(markupName): 1, "tag=span.kind:client&tag=event:retry&tag=otel.status_description:declined": 1,
+		"tag=attempt:4": 0, "tag=retrace.host:agent-0": 2, "tag=retrace.status:complete": 1, "tag=retrace.gap:confirmed": 1, "tag=retrace.trigger:other": 0,
+	} {
+		checkResponse(t, base+"/jaeger/api/traces?service=shop/web&"+parameters, 200, fmt.Sprintf(`"total":%d}`, expectedCount))
+	}
 }
 
 func TestFailureAfterTheFirstByteIsNotAShorterResult(t *testing.T) {

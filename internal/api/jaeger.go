@@ -1,15 +1,12 @@
 package api
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
@@ -17,10 +14,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/api/jaegerjson"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
+	"github.com/dalmora-pay/retrace/internal/query"
 	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
-
-const possibleMatchWarning = "Possible match: this trace has more distinct values than are indexed, so it may lack the operation or a tag of the search."
 
 // newJaegerHandler wraps the elements that writeData appends, or its error, in the response envelope of Jaeger's query API.
 func (e endpoints) newJaegerHandler(writeData func(*http.Request, *jsonList) error) http.Handler {
@@ -80,39 +76,33 @@ func (e endpoints) getJaegerTrace(request *http.Request, data *jsonList) error {
 	})
 }
 
+// findJaegerMatches fails if the search times out, because the protocol has no page token.
+func (e endpoints) findJaegerMatches(request *http.Request, search *jaegerSearch) (matches []query.Match, ids []model.TraceID, err error) {
+	result, err := e.findMatches(request.Context(), search.request)
+	if result.TimedOutAt != nil {
+		err = newSearchTimeoutError(search.request.Timeout, *result.TimedOutAt)
+	}
+	for _, match := range result.Matches {
+		ids = append(ids, match.Summary.TraceID)
+	}
+	auditTraces(request, search.audited.Encode(), ids)
+	return result.Matches, ids, err
+}
+
 func (e endpoints) searchJaegerTraces(request *http.Request, data *jsonList) error {
-	parameters, err := convertJaegerParameters(request.URL.RawQuery)
+	parameters, err := parseParameters(request)
 	if err != nil {
 		return err
 	}
-	query, err := e.buildIndexedQuery(parameters)
+	search, err := buildJaegerSearch(parameters, []string{"tag", "tags"}, (*jaegerSearch).applyParameter)
 	if err != nil {
 		return err
 	}
-	filter := buildSpanFilter(query, parameters)
-	result, err := e.findMatches(request.Context(), query, filter)
-	if result.resumeAfter != nil { // The protocol has no page token.
-		err = newSearchTimeoutError(*result.resumeAfter)
-	}
-	ids := make([]model.TraceID, len(result.matches))
-	for index, match := range result.matches {
-		ids[index] = match.header.TraceID
-	}
-	var possibleIDs []model.TraceID
-	if err == nil && len(ids) < query.Limit {
-		if filter != nil {
-			query = buildCandidateQuery(query)
-		}
-		possibleIDs, err = e.findPossibleMatches(request.Context(), query, result.matches)
-		ids = append(ids, possibleIDs[:min(len(possibleIDs), query.Limit-len(ids))]...)
-	}
-	if auditTraces(request, describeSearch(parameters), ids); err != nil {
+	matches, ids, err := e.findJaegerMatches(request, search)
+	if err != nil {
 		return err
 	}
 	writeTrace := func(trace *client.Trace, spans *assembly.Assembler, warnings []string) error {
-		if slices.Contains(possibleIDs, trace.TraceID) {
-			warnings = slices.Insert(warnings, 0, possibleMatchWarning)
-		}
 		previousLength := data.stream.Len()
 		err := data.startElement().writeJaegerTrace(trace, spans, warnings)
 		if _, isRefused := errors.AsType[*model.TraceMemoryError](err); isRefused { // No part of the trace was flushed.
@@ -133,7 +123,7 @@ func (e endpoints) searchJaegerTraces(request *http.Request, data *jsonList) err
 			return err
 		}
 		warning := "The spans of this trace are not shown: " + refusal.Cause.Error() + "."
-		if err := writeTrace(describeUnreadTrace(refusal.TraceID, result.matches), new(assembly.Assembler), []string{warning}); err != nil {
+		if err := writeTrace(describeUnreadTrace(refusal.TraceID, matches), new(assembly.Assembler), []string{warning}); err != nil {
 			return err
 		}
 		if ids = ids[slices.Index(ids, refusal.TraceID)+1:]; len(ids) == 0 {
@@ -143,10 +133,10 @@ func (e endpoints) searchJaegerTraces(request *http.Request, data *jsonList) err
 }
 
 // describeUnreadTrace returns what the index has of a trace, which is only the ID unless it is one of matches.
-func describeUnreadTrace(id model.TraceID, matches []match) *client.Trace {
+func describeUnreadTrace(id model.TraceID, matches []query.Match) *client.Trace {
 	trace := &client.Trace{TraceID: id}
-	if index := slices.IndexFunc(matches, func(listed match) bool { return listed.header.TraceID == id }); index >= 0 {
-		summary := assembly.SummarizeTrace(&matches[index].header)
+	if index := slices.IndexFunc(matches, func(listed query.Match) bool { return listed.Summary.TraceID == id }); index >= 0 {
+		summary := matches[index].Summary
 		trace.Status = summary.Status
 		for _, name := range summary.TriggerNames {
 			trace.Triggers = append(trace.Triggers, client.Trigger{Name: name, AcceptedAt: summary.AcceptedAt})
@@ -178,71 +168,4 @@ func (s *responseStream) writeJaegerTrace(trace *client.Trace, spans *assembly.A
 	s.writeJSON(`,"warnings":`, warnings)
 	s.WriteString("}")
 	return err
-}
-
-// convertJaegerParameters maps Jaeger's search parameters to those of GET /api/v1/traces. Jaeger's names and values are literal.
-func convertJaegerParameters(rawQuery string) (url.Values, error) {
-	jaeger, err := url.ParseQuery(rawQuery)
-	if err != nil {
-		return nil, newInvalidError("parse query string: %v", err)
-	}
-	parameters := url.Values{}
-	for name, values := range jaeger {
-		for _, value := range values {
-			if value == "" {
-				continue
-			}
-			if err := addJaegerParameter(parameters, name, value); err != nil {
-				return nil, newInvalidError("parameter %s=%q: %v", name, value, err)
-			}
-		}
-	}
-	return parameters, nil
-}
-
-func addJaegerParameter(parameters url.Values, name, value string) error {
-	switch name {
-	case "service", "operation":
-		parameters.Add(name, quoteValue(value))
-	case "minDuration", "maxDuration":
-		parameters.Add(strings.TrimSuffix(name, "Duration")+"_duration", value)
-	case "limit":
-		if value != "0" {
-			parameters.Add(name, value)
-		}
-	case "start", "end":
-		microseconds, err := strconv.ParseInt(value, 10, 64)
-		if err != nil {
-			return errors.New("expected Unix microseconds")
-		}
-		parameters.Add(map[string]string{"start": "from", "end": "to"}[name], time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano))
-	case "tags":
-		var tags map[string]string
-		if json.Unmarshal([]byte(value), &tags) != nil {
-			return errors.New("expected a JSON object of strings")
-		}
-		for key, text := range tags {
-			addJaegerTag(parameters, key, text)
-		}
-	case "tag":
-		key, text, _ := strings.Cut(value, ":")
-		addJaegerTag(parameters, key, text)
-	case "lookback", "prettyPrint", "raw": // They select no traces in Jaeger either.
-	default:
-		return errors.New("unknown parameter")
-	}
-	return nil
-}
-
-func addJaegerTag(parameters url.Values, key, value string) {
-	switch key {
-	case "error":
-		parameters.Add("has_error", value)
-	case "retrace.trigger":
-		parameters.Add("trigger", quoteValue(value))
-	case "retrace.status", "retrace.confirmed_loss":
-		parameters.Add(strings.TrimPrefix(key, "retrace."), value)
-	default:
-		parameters.Add("attribute", quoteValue(key)+"="+quoteValue(value))
-	}
 }

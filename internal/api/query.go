@@ -36,7 +36,7 @@ func buildQuery(parameters url.Values) (model.Query, error) {
 			if value = strings.TrimSpace(value); value == "" {
 				continue
 			}
-			if err := applyParameter(&query, name, value, getFirstService(parameters)); err != nil {
+			if err := applyParameter(&query, name, value, getParameter(parameters, "service")); err != nil {
 				return query, newInvalidError("parameter %s=%q: %v", name, value, err)
 			}
 		}
@@ -44,9 +44,9 @@ func buildQuery(parameters url.Values) (model.Query, error) {
 	return query, checkRanges(&query)
 }
 
-// getFirstService returns the first value of the parameter service that is not empty, or "".
-func getFirstService(parameters url.Values) string {
-	for _, value := range parameters["service"] {
+// getParameter returns the first value of a parameter that is not empty, without the space around it, or "".
+func getParameter(parameters url.Values, name string) string {
+	for _, value := range parameters[name] {
 		if value = strings.TrimSpace(value); value != "" {
 			return value
 		}
@@ -79,6 +79,9 @@ func applyParameter(query *model.Query, name, value, service string) (err error)
 		query.MaxDuration, err = client.ParseDuration(value)
 	case "status":
 		query.Status, err = parseStatus(value)
+	case "gap":
+		query.Gap, err = parseGap(value)
+	case "q", "read_time": // They concern spans. See buildSearch.
 	case "page_token":
 		query.After, query.EndPositions, err = parsePageToken(value)
 	case "confirmed_loss":
@@ -130,7 +133,7 @@ func appendSearchTerm(terms model.Terms, name, value, service string) (model.Ter
 
 func buildTermValue(parts ...string) []byte {
 	for index, part := range parts {
-		parts[index] = unquoteValue(strings.TrimSpace(part))
+		parts[index] = parseValue(part)
 	}
 	return model.ShortenTermValue([]byte(strings.Join(parts, model.TermSeparator)))
 }
@@ -143,13 +146,8 @@ func unquoteValue(value string) string {
 	return value
 }
 
-// quoteValue adds double quotes to a value that buildTermValue would otherwise alter.
-func quoteValue(value string) string {
-	if unquoteValue(strings.TrimSpace(value)) == value {
-		return value
-	}
-	return `"` + value + `"`
-}
+// parseValue removes the space around value, and then the quotes.
+func parseValue(value string) string { return unquoteValue(strings.TrimSpace(value)) }
 
 func parseTime(text string) (time.Time, error) {
 	value, err := time.Parse(time.RFC3339, text)
@@ -166,6 +164,15 @@ func parseStatus(text string) (model.Status, error) {
 		}
 	}
 	return 0, errors.New("expected collecting, complete or incomplete")
+}
+
+func parseGap(text string) (model.Gap, error) {
+	for _, gap := range []model.Gap{model.GapNone, model.GapSuspected, model.GapConfirmed} {
+		if text == gap.String() {
+			return gap, nil
+		}
+	}
+	return 0, errors.New("expected none, suspected or confirmed")
 }
 
 // formatPageToken encodes model.Query.After and model.Query.EndPositions.

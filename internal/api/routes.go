@@ -7,12 +7,15 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/klauspost/compress/gzip"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/api/webui"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
+	"github.com/dalmora-pay/retrace/internal/query"
 	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
@@ -25,6 +28,7 @@ const (
 
 // Backend is the coordinator. An error from a read means that a shard cannot answer.
 type Backend interface {
+	query.Cluster
 	SubmitTrigger(ctx context.Context, request model.TriggerRequest) model.Outcome
 	// ForEachTrace calls visit in the order of ids, and returns its first error.
 	ForEachTrace(ctx context.Context, ids []model.TraceID, visit func(model.TraceID, model.StoredTrace) error) error
@@ -33,8 +37,6 @@ type Backend interface {
 	ListEndPositions(ctx context.Context) ([]int64, error)
 	// ListTerms returns the values of a kind of term that start with prefix.
 	ListTerms(ctx context.Context, kind model.TermKind, prefix string) (model.TermList, error)
-	// GetIndexedAttributes returns the attribute keys that a search may name.
-	GetIndexedAttributes() []string
 	GetClusterStatus(ctx context.Context) model.ClusterStatus
 	ListUnresolved(ctx context.Context) client.UnresolvedList
 	CheckReady() error
@@ -54,13 +56,17 @@ type Dependencies struct {
 
 type endpoints Dependencies
 
+// compressResponse applies gzip if the client accepts it. The options are constant, so the call cannot fail.
+var compressResponse, _ = gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed), gzhttp.EnableZstd(false))
+
 func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
 	e := endpoints(dependencies)
 	mux := http.NewServeMux()
 	for pattern, handler := range map[string]http.Handler{
 		"GET /api/v1/traces":            endpoint(e.listTraces),
 		"GET /api/v1/traces/{trace_id}": streamEndpoint(e.getTrace),
-		"POST /api/v1/traces/batch":     streamEndpoint(e.getTraceBatch),
+		"GET /api/v1/metrics":           endpoint(e.getMetrics),
+		"GET /api/v1/compare":           endpoint(e.compareSpans),
 		"GET /api/v1/services":          endpoint(e.listServices),
 		"GET /api/v1/operations":        endpoint(e.listOperations),
 
@@ -75,8 +81,10 @@ func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
 		"GET /tempo/api/traces/{trace_id}":    streamEndpoint(e.getTempoTraceV1),
 		"GET /tempo/api/v2/traces/{trace_id}": streamEndpoint(e.getTempoTraceV2),
 	} {
-		mux.Handle(pattern, guard.RequireAndAudit(httpapi.ScopeRead, handler))
+		mux.Handle(pattern, guard.RequireAndAudit(httpapi.ScopeRead, compressResponse(handler)))
 	}
+	// A batch is for programs near the cluster, whose reads compression would slow several times.
+	mux.Handle("POST /api/v1/traces/batch", guard.RequireAndAudit(httpapi.ScopeRead, streamEndpoint(e.getTraceBatch)))
 	// The status is polled and names no trace, so it is not audited.
 	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeRead, endpoint(e.getStatus)))
 	mux.Handle("GET /api/v1/unresolved", guard.RequireAndAudit(httpapi.ScopeRead, endpoint(e.listUnresolved)))
@@ -133,6 +141,8 @@ func convertError(err error) *client.Error {
 		return failure
 	case errors.Is(err, budget.ErrExhausted):
 		return &client.Error{StatusCode: http.StatusTooManyRequests, Code: httpapi.CodeOverloaded, Message: err.Error()}
+	case errors.As(err, new(*query.LimitError)):
+		return convertError(newInvalidError("%v", err))
 	case errors.Is(err, assembly.ErrDamaged):
 		return convertError(newInternalError(err))
 	}

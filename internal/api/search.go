@@ -5,103 +5,102 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
-	"github.com/dalmora-pay/retrace/internal/revision/assembly"
+	"github.com/dalmora-pay/retrace/internal/query"
 )
 
-const maxPossibleMatches = 10
-
-func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request) error {
+func parseParameters(request *http.Request) (url.Values, error) {
 	parameters, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
-		return newInvalidError("parse query string: %v", err)
+		return nil, newInvalidError("parse query string: %v", err)
 	}
-	query, err := e.buildIndexedQuery(parameters)
+	return parameters, nil
+}
+
+func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request) error {
+	parameters, err := parseParameters(request)
+	if err != nil {
+		return err
+	}
+	search, err := buildSearch(parameters)
 	if err != nil {
 		return err
 	}
 	httpapi.SetAuditObject(request, describeSearch(parameters))
-	if query.SlowestFirst && query.EndPositions == nil { // A later revision may change the sort key of a trace.
-		if query.EndPositions, err = e.Backend.ListEndPositions(request.Context()); err != nil {
+	traces, startTime := &search.Traces, time.Now()
+	if traces.SlowestFirst && traces.EndPositions == nil { // A later revision may change the sort key of a trace.
+		if traces.EndPositions, err = e.Backend.ListEndPositions(request.Context()); err != nil {
 			return err
 		}
 	}
-	pageSize, filter := query.Limit, buildSpanFilter(query, parameters)
-	query.Limit++ // One more result shows whether another page exists.
-	result, err := e.findMatches(request.Context(), query, filter)
+	pageSize := traces.Limit
+	traces.Limit++ // One more result shows whether another page exists.
+	result, err := e.findMatches(request.Context(), search)
 	if err != nil {
 		return err
 	}
-	matches, last := result.matches, result.resumeAfter
-	if len(matches) > pageSize {
-		matches, last = matches[:pageSize], &matches[pageSize-1].cursor
+	if traces.SlowestFirst && result.TimedOutAt != nil {
+		return newSearchTimeoutError(search.Timeout, *result.TimedOutAt)
 	}
-	if filter != nil {
-		query = buildCandidateQuery(query)
-	}
-	page := client.Page{Traces: make([]client.Summary, len(matches))}
-	if last != nil {
-		if page.NextPageToken = formatPageToken(*last, query.EndPositions); query.SlowestFirst {
-			query.MinDuration = last.Duration
-		} else {
-			query.From = time.UnixMicro(last.AcceptedAtUnixMicro)
-		}
-	}
-	if page.PossibleMatches, err = e.findPossibleMatches(request.Context(), query, matches); err != nil {
-		return err
-	}
+	page := buildPage(traces, result, pageSize, startTime)
 	stream := e.newStream(writer, request, jsonContentType)
-	return stream.finishResponse(e.Budget.RunTask(request.Context(), func() error {
-		for index, match := range matches {
-			if page.Traces[index] = assembly.SummarizeTrace(&match.header); match.spanDuration != nil {
-				page.Traces[index].SpanDurationMS = new(float64(*match.spanDuration) / float64(time.Millisecond))
-			}
-		}
-		return json.NewEncoder(stream).Encode(page)
-	}))
+	return stream.finishResponse(e.Budget.RunTask(request.Context(), func() error { return json.NewEncoder(stream).Encode(page) }))
 }
 
-// buildIndexedQuery rejects an attribute that is not indexed, because an empty result would read as "no such trace".
-func (e endpoints) buildIndexedQuery(parameters url.Values) (model.Query, error) {
-	query, err := buildQuery(parameters)
-	if err != nil {
-		return query, err
+func buildPage(traces *model.Query, result query.SearchResult, pageSize int, startTime time.Time) client.Page {
+	matches, last := result.Matches, result.TimedOutAt
+	if len(matches) > pageSize {
+		matches = matches[:pageSize]
+		last = &matches[pageSize-1].Cursor
 	}
-	indexedKeys := e.Backend.GetIndexedAttributes()
-	for _, term := range query.Terms.ListValues(model.TermAttribute) {
-		if key, _, _ := strings.Cut(term, model.TermSeparator); !slices.Contains(indexedKeys, key) {
-			return query, newInvalidError("attribute %q is not searchable: the setting indexed_attributes and --indexed-attributes list %q", key, indexedKeys)
-		}
+	page := client.Page{Traces: make([]client.Summary, len(matches)), TimedOut: result.TimedOutAt != nil, CoveredFrom: traces.From.UTC(), CoveredTo: traces.To.UTC()}
+	for index, match := range matches {
+		page.Traces[index] = match.Summary
 	}
-	return query, nil
+	if traces.To.IsZero() {
+		page.CoveredTo = startTime.UTC()
+	}
+	if traces.After != nil && !traces.SlowestFirst {
+		page.CoveredTo = convertCursorTime(*traces.After)
+	}
+	if last != nil {
+		page.NextPageToken = formatPageToken(*last, traces.EndPositions)
+	}
+	if last != nil && !traces.SlowestFirst {
+		page.CoveredFrom = convertCursorTime(*last)
+	}
+	return page
 }
 
-// findPossibleMatches returns the value of client.Page.PossibleMatches.
-func (e endpoints) findPossibleMatches(ctx context.Context, query model.Query, matches []match) (ids []model.TraceID, err error) {
-	var certainTerms model.Terms
-	for kind, value := range query.Terms.All() {
-		if kind != model.TermAttribute && kind != model.TermOperation {
-			certainTerms = model.AppendTerm(certainTerms, kind, value)
+// convertCursorTime returns the earliest time from which on every trace precedes cursor.
+func convertCursorTime(cursor model.Cursor) time.Time {
+	const lastRepresentableTime = 253402300799_000000 // JSON has no later year than 9999.
+	return time.UnixMicro(min(max(cursor.AcceptedAtUnixMicro, 0), lastRepresentableTime) + 1).UTC()
+}
+
+// findMatches reads spans only if search has a query. The stored headers answer any other.
+func (e endpoints) findMatches(ctx context.Context, search query.SearchRequest) (result query.SearchResult, err error) {
+	if len(search.Queries) > 0 {
+		if search.LostSpanQuery != nil {
+			search.LostSpanQuery.EndPositions = search.Traces.EndPositions
 		}
+		return query.Search(ctx, e.Backend, search)
 	}
-	if len(certainTerms) == len(query.Terms) {
-		return nil, nil
+	headers, err := e.Backend.Search(ctx, search.Traces)
+	for index := range headers {
+		result.Matches = append(result.Matches, query.NewMatch(&search.Traces, &headers[index]))
 	}
-	query.Terms, query.Limit = model.AppendTerm(certainTerms, model.TermOverflow, ""), maxPossibleMatches+len(matches)
-	headers, err := e.Backend.Search(ctx, query)
-	for _, header := range headers {
-		isMatch := slices.ContainsFunc(matches, func(listed match) bool { return listed.header.TraceID == header.TraceID })
-		if !isMatch && len(ids) < maxPossibleMatches {
-			ids = append(ids, header.TraceID)
-		}
-	}
-	return ids, err
+	return result, err
+}
+
+func newSearchTimeoutError(timeout time.Duration, lastRead model.Cursor) error {
+	return newInvalidError("the search has read the traces back to %s in %s, and there are more: start the time range at or after that time, or add a filter",
+		convertCursorTime(lastRead).Format(time.RFC3339), timeout)
 }
 
 func (e endpoints) listServices(writer http.ResponseWriter, request *http.Request) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/url"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,8 +22,9 @@ func TestJaegerSearchKeepsSpaceAndQuotes(t *testing.T) {
 	parameters := url.Values{"service": {" web"}, "operation": {"GET "}, "tags": {`{"payment.id":"\"v1\"","retrace.trigger":" "}`}}
 	checkResponse(t, startServer(t, backend, "")+"/jaeger/api/traces?"+parameters.Encode(), 200, `"errors":null`)
 	checkQuery(t, *backend.lastQuery.Load(), model.Query{Limit: defaultPageSize}, map[model.TermKind]string{
-		model.TermService: " web", model.TermOperation: " web\x00GET ", model.TermTrigger: " ", model.TermAttribute: "payment.id\x00\"v1\"",
+		model.TermService: " web", model.TermTrigger: " ",
 	})
+	require.Contains(t, backend.lastSearch.Load().Queries[0], `{ name = "GET " && resource.service.name = " web" && ((.payment.id = "\"v1\"" ||`)
 }
 
 func TestJaegerSearchRejectsUnknownAndRepeatedParameters(t *testing.T) {
@@ -40,42 +42,27 @@ func TestJaegerListsOperationsOfServiceWithPathSyntax(t *testing.T) {
 	}
 }
 
-// overflowBackend has one trace, which matches only model.TermOverflow.
-type overflowBackend struct{ *fakeBackend }
-
-func (b overflowBackend) Search(_ context.Context, query model.Query) ([]model.TraceHeader, error) {
-	if query.Terms.Contains(model.TermOverflow, nil) {
-		return b.headers[:1], nil
-	}
-	return nil, nil
-}
-
-func TestJaegerSearchReturnsPossibleMatchesWithWarning(t *testing.T) {
-	base := startServer(t, overflowBackend{newFakeBackend()}, "") + "/jaeger/api/traces?service=web"
-	checkResponse(t, base+"&tag=payment.id:7", 200, `"total":1`, `"processID":"p1","warnings":["Possible match`)
-	checkResponse(t, base, 200, `"total":0`)
-}
-
 func TestSpanSearchSkipsEmptyService(t *testing.T) {
 	checkResponse(t, startServer(t, newFakeBackend(), "")+"/api/v1/traces?service=&service=cart&has_error=true", 200, `"traces":[]`)
 }
 
-func TestSlowestPagesIgnoreRevisionsAfterFirstPage(t *testing.T) {
-	backend, revised, id := newFakeBackend(), newFakeBackend(), otlptest.NewTraceID(completeTrace)
-	query := client.Query{Service: "shop/web", Order: client.OrderSlowest, Limit: 1}
-	first, err := client.New(startServer(t, backend, ""), "").ListTraces(t.Context(), query)
+func TestSlowestPagesKeepEndPositionsOfFirstPage(t *testing.T) {
+	backend := newFakeBackend()
+	api, query := client.New(startServer(t, backend, ""), ""), client.Query{Service: "shop/web", Order: client.OrderSlowest, Limit: 1}
+	for id, stored := range backend.traces {
+		for index := range stored.Revisions {
+			backend.traces[id].Revisions[index].Header.EndUnixNano += uint64(time.Second) // The trace is no shorter than its spans.
+		}
+	}
+	first, err := api.ListTraces(t.Context(), query)
 	require.NoError(t, err)
-	require.NotEqual(t, id, first.Traces[0].TraceID)
+	require.Equal(t, otlptest.NewTraceID(incompleteTrace), first.Traces[0].TraceID)
 
-	revised.addTrace(completeTrace, nil, newTimedSpan("late", 3, 1, 0, 900))
-	late := revised.traces[id].Revisions[0]
-	late.Header.Revision = 2
-	revised.traces[id] = model.StoredTrace{Revisions: []model.Revision{backend.traces[id].Revisions[0], late}}
-	revised.headers, revised.traces[otlptest.NewTraceID(9)] = backend.headers, model.StoredTrace{}
+	backend.traces[otlptest.NewTraceID(9)] = model.StoredTrace{}
 	query.PageToken = first.NextPageToken
-	second, err := client.New(startServer(t, revised, ""), "").ListTraces(t.Context(), query)
+	second, err := api.ListTraces(t.Context(), query)
 	require.NoError(t, err)
 	require.Len(t, second.Traces, 1)
-	require.Equal(t, id, second.Traces[0].TraceID)
-	require.Equal(t, []int64{0, 300}, revised.lastQuery.Load().EndPositions)
+	require.Equal(t, otlptest.NewTraceID(completeTrace), second.Traces[0].TraceID)
+	require.Equal(t, []int64{0, 300}, backend.lastQuery.Load().EndPositions)
 }

@@ -1,148 +1,133 @@
 package api
 
 import (
-	"context"
+	"fmt"
 	"net/url"
-	"slices"
+	"regexp"
 	"strings"
 	"time"
 
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/revision/assembly"
+	"github.com/dalmora-pay/retrace/internal/query"
+	"github.com/dalmora-pay/retrace/internal/traceql"
 )
 
-// The index holds the errors and the duration of whole traces. Those bound the errors and durations of a service's spans,
-// so the index yields candidates, and their spans decide. See journal/span-search.md.
+// This file translates the search parameters that concern spans to TraceQL.
 
 const (
-	// spanSearchTimeout is the time after which a search starts no further batch of candidates.
-	spanSearchTimeout = 10 * time.Second
-	maxCandidateCount = 1000
+	// defaultSearchTime is the time after which a search returns what it has.
+	defaultSearchTime = 10 * time.Second
+	// maxReadTime leaves a request the time to answer within requestTimeout.
+	maxReadTime = 50 * time.Second
+	// shownSpanCount is how many selected spans a search result lists.
+	shownSpanCount = 3
 )
 
-// match is one search result.
-type match struct {
-	header       model.TraceHeader
-	cursor       model.Cursor
-	spanDuration *time.Duration // Nil if the search read no spans.
-}
-
-// searchResult holds up to Query.Limit matches, in the order of their cursors.
-type searchResult struct {
-	matches []match
-	// resumeAfter is set if the search timed out. It has found every match up to that cursor.
-	resumeAfter *model.Cursor
-}
-
-// buildSpanFilter returns nil if the index alone can answer query, which buildQuery has made from parameters.
-func buildSpanFilter(query model.Query, parameters url.Values) *assembly.SpanFilter {
-	service := getFirstService(parameters)
-	hasError := query.Terms.Contains(model.TermError, nil)
-	if service == "" || !hasError && !query.SlowestFirst && query.MinDuration == 0 && query.MaxDuration == 0 {
-		return nil
+// buildSearch returns the request for the parameters of GET /api/v1/traces. It has no Queries if the stored headers can answer it.
+func buildSearch(parameters url.Values) (search query.SearchRequest, err error) {
+	headerQuery, err := buildQuery(parameters)
+	if err != nil {
+		return search, err
 	}
-	return &assembly.SpanFilter{
-		Service: string(buildTermValue(service)), Operation: strings.Join(query.Terms.ListValues(model.TermOperation), ""), HasError: hasError,
+	search.Traces = headerQuery
+	search.Traces.Terms = selectExactTerms(headerQuery.Terms)
+	if search.Timeout, err = parseReadTime(parameters, defaultSearchTime); err != nil {
+		return search, err
 	}
-}
-
-// buildCandidateQuery returns a query of the index that selects every trace whose spans may satisfy query.
-func buildCandidateQuery(query model.Query) model.Query {
-	if query.MaxDuration = 0; query.SlowestFirst {
-		query.After = nil
-	}
-	return query
-}
-
-// findMatches applies the error and duration conditions of query to the spans of filter, or to whole traces if it is nil.
-func (e endpoints) findMatches(ctx context.Context, query model.Query, filter *assembly.SpanFilter) (result searchResult, err error) {
-	if filter != nil {
-		search := spanSearch{endpoints: e, query: query, filter: *filter, deadline: time.Now().Add(spanSearchTimeout)}
-		return search.scanCandidates(ctx)
-	}
-	headers, err := e.Backend.Search(ctx, query)
-	for _, header := range headers {
-		result.matches = append(result.matches, match{header: header, cursor: query.GetCursor(&header)})
-	}
-	return result, err
-}
-
-// spanSearch is the state of one search that reads spans.
-type spanSearch struct {
-	endpoints
-	query     model.Query
-	filter    assembly.SpanFilter
-	deadline  time.Time
-	assembler assembly.Assembler
-	matches   []match // The best so far, sorted.
-}
-
-// scanCandidates reads batches of candidates, newest first. For SlowestFirst it starts with one batch of the slowest traces,
-// and then skips every trace that is shorter than the last match. Further batches in order of duration would each scan the
-// whole index.
-func (s *spanSearch) scanCandidates(ctx context.Context) (searchResult, error) {
-	for candidates := buildCandidateQuery(s.query); ; candidates.Limit = min(4*candidates.Limit, maxCandidateCount) {
-		headers, err := s.Backend.Search(ctx, candidates)
-		if err == nil {
-			err = s.addMatches(ctx, headers)
+	if text := getParameter(parameters, "q"); text != "" {
+		if _, err := parseTraceQL(text, false); err != nil {
+			return search, err
 		}
-		isFull := len(s.matches) == s.query.Limit
-		if err != nil || len(headers) < candidates.Limit || isFull && !s.query.SlowestFirst {
-			return searchResult{matches: s.matches}, err
-		}
-		last := &headers[len(headers)-1]
-		if isFull {
-			candidates.MinDuration = s.matches[len(s.matches)-1].cursor.Duration
-		}
-		if candidates.SlowestFirst {
-			if candidates.SlowestFirst = false; last.GetDuration() < candidates.MinDuration {
-				return searchResult{matches: s.matches}, nil
-			}
-			continue
-		}
-		if candidates.After = new(last.GetCursor()); time.Now().After(s.deadline) {
-			if s.query.SlowestFirst {
-				return searchResult{}, newSearchTimeoutError(*candidates.After)
-			}
-			return searchResult{s.matches, candidates.After}, nil
+		search.Queries = append(search.Queries, text)
+		search.ShownSpanCount = shownSpanCount
+		search.UsesSpanDuration = headerQuery.SlowestFirst
+	}
+	addServiceQuery(&search, parameters)
+	for _, attribute := range parameters["attribute"] {
+		if key, text, found := strings.Cut(attribute, "="); found {
+			search.Queries = append(search.Queries, "{ "+traceql.FormatAttributeEquality(parseValue(key), parseValue(text))+" }")
 		}
 	}
+	if search.ShownSpanCount == 0 && !search.UsesSpanDuration {
+		search.LostSpanQuery = &headerQuery
+	}
+	return search, nil
 }
 
-func (s *spanSearch) addMatches(ctx context.Context, headers []model.TraceHeader) error {
-	ids := make([]model.TraceID, len(headers))
-	for index := range headers {
-		ids[index] = headers[index].TraceID
-	}
-	return s.Backend.ForEachTrace(ctx, ids, func(id model.TraceID, stored model.StoredTrace) error {
-		header := &headers[0]
-		headers = headers[1:]
-		for s.query.EndPositions != nil && len(stored.Revisions) > 1 && stored.Revisions[len(stored.Revisions)-1].Header.Revision > header.Revision {
-			stored.Revisions = stored.Revisions[:len(stored.Revisions)-1]
+// selectExactTerms leaves out the kinds of which a header may lack some: attributes that were not declared when the trace was stored,
+// and the attributes and operations beyond a host's limit.
+func selectExactTerms(terms model.Terms) (exact model.Terms) {
+	for kind, value := range terms.All() {
+		if kind != model.TermAttribute && kind != model.TermOperation {
+			exact = model.AppendTerm(exact, kind, value)
 		}
-		return s.Budget.RunTask(ctx, func() error {
-			duration, found, err := s.assembler.FindLongestSpan(ctx, id, stored, s.filter)
-			if found && duration >= s.query.MinDuration && (s.query.MaxDuration == 0 || duration <= s.query.MaxDuration) {
-				s.addMatch(header, duration)
-			}
-			return err
-		})
-	})
+	}
+	return exact
 }
 
-func (s *spanSearch) addMatch(header *model.TraceHeader, duration time.Duration) {
-	cursor := header.GetCursor()
-	if s.query.SlowestFirst {
-		cursor.Duration = duration
+// addServiceQuery moves the conditions on errors and durations from the trace to the spans of the first service, if there is one.
+func addServiceQuery(search *query.SearchRequest, parameters url.Values) {
+	traces := &search.Traces
+	service, operation := getParameter(parameters, "service"), getParameter(parameters, "operation")
+	hasError := traces.Terms.Contains(model.TermError, nil)
+	usesDuration := hasError || traces.SlowestFirst || traces.MinDuration > 0 || traces.MaxDuration > 0
+	if service == "" || operation == "" && !usesDuration {
+		return
 	}
-	rank, isListed := slices.BinarySearchFunc(s.matches, cursor, func(listed match, cursor model.Cursor) int { return listed.cursor.Compare(cursor) })
-	if !isListed && (s.query.After == nil || cursor.Compare(*s.query.After) > 0) {
-		s.matches = slices.Insert(s.matches, rank, match{*header, cursor, &duration})
-		s.matches = s.matches[:min(len(s.matches), s.query.Limit)]
+	conditions := []string{formatNameEquality(traceql.FieldService, parseValue(service))}
+	if operation != "" {
+		conditions = append(conditions, formatNameEquality(traceql.FieldName, parseValue(operation)), traceql.Field{Kind: traceql.FieldEntry}.String())
 	}
+	if hasError {
+		conditions = append(conditions, "status = error")
+	}
+	if traces.MinDuration > 0 {
+		conditions = append(conditions, fmt.Sprintf("duration >= %dns", traces.MinDuration))
+	}
+	text := formatFilter(conditions)
+	if traces.MaxDuration > 0 {
+		text += fmt.Sprintf(" | max(duration) <= %dns", traces.MaxDuration)
+	}
+	traces.MinDuration = 0
+	traces.MaxDuration = 0
+	search.Queries = append(search.Queries, text)
+	search.UsesSpanDuration = search.UsesSpanDuration || usesDuration
 }
 
-func newSearchTimeoutError(lastRead model.Cursor) error {
-	return newInvalidError("the search has read the spans of the service's traces back to %s in %s, and there are more: start the time range at or after that time, or add a filter",
-		time.UnixMicro(lastRead.AcceptedAtUnixMicro).UTC().Format(time.RFC3339), spanSearchTimeout)
+func formatFilter(conditions []string) string { return "{ " + strings.Join(conditions, " && ") + " }" }
+
+// formatNameEquality also takes the shortened form that the lists of services and operations show, which stands for its start.
+func formatNameEquality(kind traceql.FieldKind, name string) string {
+	field := traceql.Field{Kind: kind}
+	if start, isShortened := model.CutShortenedValue(name); isShortened {
+		return traceql.FormatComparison(field, "=~", regexp.QuoteMeta(strings.ToValidUTF8(start, "\uFFFD"))+".*")
+	}
+	return traceql.FormatComparison(field, "=", name)
+}
+
+// parseTraceQL checks a user's query, which has to end with a metrics function exactly if needsMetric is set.
+func parseTraceQL(text string, needsMetric bool) (*traceql.Query, error) {
+	parsed, err := traceql.Parse(text)
+	switch {
+	case err != nil:
+		return nil, newInvalidError("%v", err)
+	case needsMetric && parsed.Metric == nil:
+		return nil, newInvalidError("the query has no metrics function, expected one at its end, as in { status = error } | rate() by (resource.service.name)")
+	case !needsMetric && parsed.Metric != nil:
+		return nil, newInvalidError("the query ends with %s(), which only /api/v1/metrics and `retrace metrics` evaluate", parsed.Metric.Function)
+	}
+	return parsed, nil
+}
+
+func parseReadTime(parameters url.Values, defaultTime time.Duration) (time.Duration, error) {
+	text := getParameter(parameters, "read_time")
+	if text == "" {
+		return defaultTime, nil
+	}
+	readTime, err := client.ParseDuration(text)
+	if err != nil || readTime <= 0 || readTime > maxReadTime {
+		return 0, newInvalidError("parameter read_time=%q: expected a positive duration of at most %s", text, maxReadTime)
+	}
+	return readTime, nil
 }

@@ -1,46 +1,59 @@
 package api
 
 import (
-	"context"
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/client"
-	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
-
-// slowBackend takes 6 s for each batch of traces.
-type slowBackend struct{ *fakeBackend }
-
-func (b slowBackend) ForEachTrace(ctx context.Context, ids []model.TraceID, visit func(model.TraceID, model.StoredTrace) error) error {
-	time.Sleep(6 * time.Second)
-	return b.fakeBackend.ForEachTrace(ctx, ids, visit)
-}
 
 func TestSpanSearchThatTimesOutOmitsNothingSilently(t *testing.T) {
 	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		backend := newFakeBackend() // Only its second trace has an error.
+		backend.readDelay = 6 * time.Second
 		for number := 10; number < 50; number++ {
 			backend.addTrace(number, nil, newSpan("checkout", 1, 0))
 		}
-		api, filter := endpoints{Backend: slowBackend{backend}}, &assembly.SpanFilter{Service: "shop/web", HasError: true}
-		_, err := api.findMatches(t.Context(), model.Query{Limit: 2, SlowestFirst: true}, filter)
+		api := endpoints{Backend: backend}
+		listTraces := func(parameters string) (page client.Page, err error) {
+			response := httptest.NewRecorder()
+			if err := api.listTraces(response, httptest.NewRequest(http.MethodGet, "/?limit=2&q={status=error}&"+parameters, nil)); err != nil {
+				return page, err
+			}
+			return page, json.Unmarshal(response.Body.Bytes(), &page)
+		}
+		_, err := listTraces("order=slowest")
+		require.True(t, client.HasStatus(err, http.StatusBadRequest), err)
+		err = api.searchJaegerTraces(httptest.NewRequest(http.MethodGet, "/?tag=error:true", nil), nil)
 		require.True(t, client.HasStatus(err, http.StatusBadRequest), err)
 
-		var matches []match
-		pageCount := 0
-		for query := (model.Query{Limit: 2}); pageCount == 0 || query.After != nil; pageCount++ {
-			result, err := api.findMatches(t.Context(), query, filter)
+		page, err := listTraces("")
+		require.NoError(t, err)
+		require.True(t, page.TimedOut)
+		matches := page.Traces
+		for page.NextPageToken != "" {
+			previous := page
+			page, err = listTraces("page_token=" + page.NextPageToken)
 			require.NoError(t, err)
-			matches, query.After = append(matches, result.matches...), result.resumeAfter
+			require.Equal(t, previous.CoveredFrom, page.CoveredTo)
+			require.Equal(t, page.NextPageToken != "", page.TimedOut)
+			matches = append(matches, page.Traces...)
 		}
-		require.Equal(t, 5, pageCount)
+		require.Zero(t, page.CoveredFrom)
 		require.Len(t, matches, 1)
-		require.EqualValues(t, incompleteTrace, matches[0].header.AcceptedAtUnixMicro)
+		require.EqualValues(t, incompleteTrace, matches[0].AcceptedAt.UnixMicro())
 	})
+}
+
+func TestJaegerSearchIsCompressed(t *testing.T) {
+	response, err := http.Get(startServer(t, newFakeBackend(), "") + "/jaeger/api/traces?service=shop/web")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.True(t, response.Uncompressed, "the client has decompressed the body")
 }

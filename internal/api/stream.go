@@ -47,7 +47,10 @@ func (s *responseStream) flushIfFull() error {
 	if err := s.ctx.Err(); err != nil || s.Len() < flushBytes {
 		return err
 	}
-	return s.flushBuffer()
+	if err := s.flushBuffer(); err != nil {
+		return err
+	}
+	return http.NewResponseController(s.writer).Flush() // Compression would hold the part back.
 }
 
 func (s *responseStream) flushBuffer() (err error) {

@@ -26,7 +26,7 @@ const maxUnconfirmedCount = 100
 type deletion struct {
 	DryRun   bool             `json:"dry_run"`
 	TraceIDs []client.TraceID `json:"trace_ids"`
-	// PossibleMatches are not deleted. Whether they match depends on a redacted value, an operation that is not indexed, or unreadable spans.
+	// PossibleMatches are not deleted. Whether they match depends on a redacted value or unreadable spans.
 	PossibleMatches []client.TraceID    `json:"possible_matches,omitempty"`
 	Purge           *client.PurgeResult `json:"purge,omitempty"`
 	// ScanError is the message of a failed search for redacted operation names. PossibleMatches is then incomplete.
@@ -65,13 +65,12 @@ func newDeleteCommand() (command *cobra.Command) {
 			return errors.Join(err, scanErr)
 		}
 		if count := len(result.PossibleMatches); err == nil && count > 0 && !result.DryRun {
-			return fmt.Errorf("%d traces may match and remain, because a value is redacted or an operation is not indexed, or a trace is too large "+
+			return fmt.Errorf("%d traces may match and remain, because a value is redacted or a trace is too large "+
 				"to read under --memory-limit: select them by another filter, or delete them by ID", count)
 		}
 		return err
 	})
 	command.Args, buildQuery = cobra.ArbitraryArgs, addSearchFlags(command)
-	command.Flag("attribute").Usage = "KEY=VALUE, for any key; repeatable"
 	command.Flags().BoolVar(&result.DryRun, "dry-run", false, "list the traces and delete nothing")
 	command.Flags().BoolVar(&shouldPurge, "purge", false, "also remove their bytes from all disks now, instead of after an hour")
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "confirm a deletion of more than 100 traces, or one with no --attribute, --trigger or --service")
@@ -113,6 +112,9 @@ func confirmDeletion(input io.Reader, output io.Writer, traceCount int) error {
 func (d *deletion) selectTraces(ctx context.Context, s *session, query client.Query, progressOutput io.Writer) error {
 	if hasFilter := !reflect.ValueOf(query).IsZero(); hasFilter == (len(s.arguments) > 0) {
 		return errors.New("expected either trace IDs or at least one filter, such as --attribute or --to")
+	}
+	if len(query.OtherTriggers) > 0 || len(query.OtherServices) > 0 { // Whoever means "any of them" would leave traces behind.
+		return errors.New("--trigger or --service: the flag is repeated, expected one value in a deletion")
 	}
 	for _, argument := range s.arguments {
 		id, err := client.FindTraceID(argument)

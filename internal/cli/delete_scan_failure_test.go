@@ -35,6 +35,9 @@ func TestDeleteByOperationDeletesIndexedMatchesAfterAFailedScan(t *testing.T) {
 						"":         {Traces: []client.Summary{{TraceID: matchingID}, {TraceID: unreadableID}}},
 						"checkout": {Traces: []client.Summary{{TraceID: matchingID}}},
 					}
+					if request.URL.Query().Has("q") { // The search for redacted values.
+						pages["checkout"] = pages[""]
+					}
 					httpapi.WriteJSON(writer, http.StatusOK, pages[request.URL.Query().Get("operation")])
 				case strings.HasSuffix(request.URL.Path, "/batch"):
 					_, _ = writer.Write(client.AppendBatchError([]byte{client.BatchFormatVersion}, &client.Error{StatusCode: http.StatusInternalServerError, Message: "object is absent"}))

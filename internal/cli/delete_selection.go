@@ -19,14 +19,13 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/traceql"
 )
 
 const (
 	scanConcurrency = 4
 	// scanBatchSpanCount bounds the memory of one request, unless it has a single trace.
 	scanBatchSpanCount = 20_000
-	// maxPossibleMatches is the length at which the API truncates client.Page.PossibleMatches.
-	maxPossibleMatches = 10
 )
 
 // matchLevel says how well a trace matches. A higher level is more certain.
@@ -34,7 +33,7 @@ type matchLevel int
 
 const (
 	matchNone     matchLevel = iota
-	matchPossible            // A value that would decide is redacted, is an operation beyond the limit of the index, or is unreadable.
+	matchPossible            // A value that would decide is redacted or unreadable.
 	matchCertain
 )
 
@@ -59,8 +58,7 @@ func compareValue(stored, expected string) matchLevel {
 	return matchNone
 }
 
-// attributeFilter holds keys and values. The index is no proof of their absence: it lacks those from before the key was
-// indexed, and those of a trace beyond a limit.
+// attributeFilter holds keys and values.
 type attributeFilter [][2]string
 
 func parseAttributeFilter(attributes []string) (filter attributeFilter, err error) {
@@ -92,15 +90,31 @@ func (filter attributeFilter) matchTrace(protobuf []byte) (matchLevel, error) {
 	return slices.Min(append(levels, matchCertain)), err
 }
 
-// hasOperation reports whether a TracesData message has an entry span of the Service of query whose redacted name may be the
-// Operation of query. With includesExactName, an equal name counts too.
-func hasOperation(protobuf []byte, query client.Query, includesExactName bool) (found bool, err error) {
+// formatCandidateQuery returns the TraceQL of query, narrowed to the traces in which each attribute is equal or redacted.
+func (filter attributeFilter) formatCandidateQuery(query client.Query, otherFilters ...string) string {
+	if query.TraceQL != "" {
+		otherFilters = append(otherFilters, "("+query.TraceQL+"\n)")
+	}
+	for _, attribute := range filter {
+		alternatives := []string{traceql.FormatAttributeEquality(attribute[0], attribute[1])}
+		for _, field := range traceql.ListAttributeFields(attribute[0]) {
+			if field.Kind != traceql.FieldEntry {
+				alternatives = append(alternatives, traceql.FormatComparison(field, "=~", traceql.RedactedPattern))
+			}
+		}
+		otherFilters = append(otherFilters, "{ "+strings.Join(alternatives, " || ")+" }")
+	}
+	return strings.Join(otherFilters, " && ")
+}
+
+// hasRedactedOperation reports whether a TracesData message has an entry span of the Service of query whose redacted name may be the
+// Operation of query.
+func hasRedactedOperation(protobuf []byte, query client.Query) (found bool, err error) {
 	service, operation := parseSearchValue(query.Service), parseSearchValue(query.Operation)
 	err = otlp.ScanRequest(protobuf, func(source *otlp.Source, _ model.TraceID, span []byte) {
 		var fields otlp.SpanFields
 		if !found && otlp.ScanSpan(span, &fields) == nil && fields.IsEntry() && string(otlp.GetServiceName(source)) == service {
-			level := compareValue(string(fields.Name), operation)
-			found = level == matchPossible || level == matchCertain && includesExactName
+			found = compareValue(string(fields.Name), operation) == matchPossible
 		}
 	})
 	return found, err
@@ -133,8 +147,6 @@ func forEachPage(ctx context.Context, apiClient *client.Client, query client.Que
 type traceSelector struct {
 	client *client.Client
 	filter attributeFilter
-	// hasTruncatedList says that more traces may have the operation than the pages have listed.
-	hasTruncatedList bool
 
 	readMutex sync.RWMutex // Held for writing by a read that must run alone.
 
@@ -153,21 +165,13 @@ func selectByQuery(ctx context.Context, apiClient *client.Client, query client.Q
 	if s.filter, err = parseAttributeFilter(query.Attributes); err != nil {
 		return nil, nil, err
 	}
-	// The index also has the terms of spans that a forced recovery gave up.
 	err = forEachPage(ctx, apiClient, query, func(page client.Page) {
 		for _, trace := range page.Traces {
 			s.levels[trace.TraceID] = matchCertain
 		}
-		if len(s.filter) > 0 { // The scan decides.
-			return
-		}
-		s.hasTruncatedList = s.hasTruncatedList || len(page.PossibleMatches) >= maxPossibleMatches
-		for _, id := range page.PossibleMatches {
-			s.levels[id] = max(s.levels[id], matchPossible)
-		}
 	})
-	// Status 400 may mean that a key is not indexed. The scan reports any other invalid filter again.
-	if len(s.filter) > 0 && (err == nil || client.HasStatus(err, http.StatusBadRequest)) {
+	if len(s.filter) > 0 && err == nil { // No search can tell whether a redacted value would match.
+		query.TraceQL = s.filter.formatCandidateQuery(query)
 		query.Attributes = nil
 		if err = s.scanTraces(ctx, query, progressOutput, s.filter.matchTrace); err != nil {
 			err = fmt.Errorf("read the spans of stored traces, before any deletion: %w", err)
@@ -198,13 +202,14 @@ func (s *traceSelector) describeProgress() string {
 	return fmt.Sprintf("Read the spans of %d traces, back to %s", s.scannedCount.Load(), time.UnixMicro(s.reachedUnixMicro.Load()).UTC().Format(time.RFC3339))
 }
 
-// scanForOperation adds each trace that may have the operation of query, although no search has listed it, as a possible match.
+// scanForOperation adds each trace whose redacted span name may be the operation of query as a possible match.
 func (s *traceSelector) scanForOperation(ctx context.Context, query client.Query, progressOutput io.Writer) error {
 	candidates := query
 	candidates.Operation, candidates.MaxDuration = "", 0 // Another span of the service may exceed MaxDuration.
-	includesExactName := s.hasTruncatedList
+	redactedName := traceql.FormatComparison(traceql.Field{Kind: traceql.FieldName}, "=~", traceql.RedactedPattern)
+	candidates.TraceQL = attributeFilter{}.formatCandidateQuery(query, "{ "+redactedName+" }")
 	return s.scanTraces(ctx, candidates, progressOutput, func(protobuf []byte) (matchLevel, error) {
-		if found, err := hasOperation(protobuf, query, includesExactName); !found {
+		if found, err := hasRedactedOperation(protobuf, query); !found {
 			return matchNone, err
 		}
 		level, err := s.filter.matchTrace(protobuf)
@@ -220,29 +225,26 @@ func (s *traceSelector) scanTraces(ctx context.Context, query client.Query, prog
 	batches, batchCtx := errgroup.WithContext(ctx)
 	batches.SetLimit(scanConcurrency)
 	err := forEachPage(batchCtx, s.client, query, func(page client.Page) {
-		s.hasTruncatedList = s.hasTruncatedList || len(page.PossibleMatches) >= maxPossibleMatches
-		if len(page.PossibleMatches) > 0 { // The index does not say whether they have the operation.
-			batches.Go(func() error { return s.scanBatch(batchCtx, page.PossibleMatches, matchTrace, matchPossible) })
-		}
+		page.Traces = slices.DeleteFunc(page.Traces, func(trace client.Summary) bool { return s.getLevel(trace.TraceID) == matchCertain })
 		for traces := page.Traces; len(traces) > 0; {
 			var ids []client.TraceID
 			for spanCount := 0; len(traces) > 0 && spanCount < scanBatchSpanCount; traces = traces[1:] {
 				ids, spanCount = append(ids, traces[0].TraceID), spanCount+traces[0].SpanCount
 				s.reachedUnixMicro.Store(traces[0].AcceptedAt.UnixMicro())
 			}
-			batches.Go(func() error { return s.scanBatch(batchCtx, ids, matchTrace, matchCertain) })
+			batches.Go(func() error { return s.scanBatch(batchCtx, ids, matchTrace) })
 		}
 	})
 	return cmp.Or(batches.Wait(), err)
 }
 
-func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID, matchTrace traceMatcher, maxLevel matchLevel) error {
+func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID, matchTrace traceMatcher) error {
 	traces, err := s.fetchTraces(ctx, ids, s.readMutex.RLocker())
 	if isRefused := client.HasStatus(err, http.StatusTooManyRequests); isRefused && len(ids) > 1 {
-		if err := s.scanBatch(ctx, ids[:len(ids)/2], matchTrace, maxLevel); err != nil {
+		if err := s.scanBatch(ctx, ids[:len(ids)/2], matchTrace); err != nil {
 			return err
 		}
-		return s.scanBatch(ctx, ids[len(ids)/2:], matchTrace, maxLevel)
+		return s.scanBatch(ctx, ids[len(ids)/2:], matchTrace)
 	} else if isRefused { // The other batches may have taken the memory.
 		traces, err = s.fetchTraces(ctx, ids, &s.readMutex)
 	}
@@ -260,7 +262,7 @@ func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID, mat
 			return fmt.Errorf("trace %s: %w", trace.TraceID, err)
 		}
 		if s.scannedCount.Add(1); level != matchNone {
-			s.raiseLevel(trace.TraceID, min(level, maxLevel))
+			s.raiseLevel(trace.TraceID, level)
 		}
 	}
 	return err
@@ -270,6 +272,12 @@ func (s *traceSelector) fetchTraces(ctx context.Context, ids []client.TraceID, l
 	lock.Lock()
 	defer lock.Unlock()
 	return s.client.GetTraces(ctx, ids)
+}
+
+func (s *traceSelector) getLevel(id client.TraceID) matchLevel {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.levels[id]
 }
 
 func (s *traceSelector) raiseLevel(id client.TraceID, level matchLevel) {

@@ -46,7 +46,7 @@ func newRootCommand(version string) *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	addCommandGroup(root, "Run nodes:", newUpCommand(), newAgentCommand(), newCoordinatorCommand())
-	addCommandGroup(root, "Work with traces:", newTriggerCommand(), newGetCommand(), newListCommand(), newDeleteCommand())
+	addCommandGroup(root, "Work with traces:", newTriggerCommand(), newGetCommand(), newListCommand(), newMetricsCommand(), newCompareCommand(), newDeleteCommand())
 	addCommandGroup(root, "Operate a cluster:", newStatusCommand(), newUnresolvedCommand(), newAdminCommand(), newRulesCommand(), newExportCommand())
 	return root
 }

@@ -18,12 +18,14 @@ func newListCommand() *cobra.Command {
 	var buildQuery func() (client.Query, error)
 	var order, pageToken string
 	var limit int
+	var readTime time.Duration
 	command := newClientCommand("list", "Search stored traces", func(ctx context.Context, s *session) error {
 		query, err := buildQuery()
 		if err != nil {
 			return err
 		}
 		query.Order, query.Limit, query.PageToken = order, limit, pageToken
+		query.ReadTime = readTime
 		page, err := s.client.ListTraces(ctx, query)
 		if err != nil {
 			return err
@@ -34,6 +36,7 @@ func newListCommand() *cobra.Command {
 	command.Flags().StringVar(&order, "order", client.OrderNewest, "which traces come first: newest or slowest")
 	command.Flags().IntVar(&limit, "limit", 20, "page size, at most 1000")
 	command.Flags().StringVar(&pageToken, "page-token", "", "continue after the page that printed this token")
+	command.Flags().Var((*durationValue)(&readTime), "read-time", "time after which a search that reads spans returns what it has, at most 50s; 0s selects 10s")
 	return command
 }
 
@@ -41,24 +44,29 @@ func newListCommand() *cobra.Command {
 func addSearchFlags(command *cobra.Command) (buildQuery func() (client.Query, error)) {
 	var query client.Query
 	var from, to string
+	var triggers, services []string
 	var onlyConfirmedLoss bool
 	flags := command.Flags()
 	flags.StringVar(&from, "from", "", "earliest trigger time: RFC 3339, or an age such as 15m")
 	flags.StringVar(&to, "to", "", "end of the trigger times: RFC 3339, or an age such as 5m")
-	flags.StringVar(&query.Trigger, "trigger", "", "trigger name")
-	flags.StringVar(&query.Service, "service", "", "service that took part; errors and durations are then those of its spans")
+	flags.StringVarP(&query.TraceQL, "query", "q", "", "TraceQL that has to select a span, such as '{ .payment.id = 42 }'")
+	flags.StringArrayVar(&triggers, "trigger", nil, "trigger name; repeatable, and a trace needs all")
+	flags.StringArrayVar(&services, "service", nil, "service that took part; repeatable; errors and durations are then those of the spans of the first")
 	flags.StringVar(&query.Operation, "operation", "", "name of an entry span of --service; errors and durations are then those of that span")
 	flags.StringVar(&query.Status, "status", "", "collecting, complete or incomplete")
+	flags.StringVar(&query.Gap, "gap", "", "what the trace's own records show to be absent: none, suspected or confirmed")
 	flags.BoolVar(&onlyConfirmedLoss, "confirmed-loss", false, "a stored record proves that spans are absent; =false selects the other traces")
 	flags.BoolVar(&query.HasError, "has-error", false, "some span has status ERROR")
 	flags.Var((*durationValue)(&query.MinDuration), "min-duration", "shortest duration of the trace, or of the longest span of --service or --operation")
 	flags.Var((*durationValue)(&query.MaxDuration), "max-duration", "longest such duration")
-	flags.StringArrayVar(&query.Attributes, "attribute", nil, "KEY=VALUE, for an indexed key; repeatable")
-	for _, name := range []string{"from", "to", "trigger", "service", "operation", "status", "confirmed-loss", "has-error", "min-duration", "max-duration"} {
+	flags.StringArrayVar(&query.Attributes, "attribute", nil, "KEY=VALUE, for any key; repeatable")
+	for _, name := range []string{"from", "to", "query", "operation", "status", "gap", "confirmed-loss", "has-error", "min-duration", "max-duration"} {
 		flag := flags.Lookup(name)
 		flag.Value = &singleValue{Value: flag.Value}
 	}
 	return func() (client.Query, error) {
+		query.Trigger, query.OtherTriggers = splitFirst(triggers)
+		query.Service, query.OtherServices = splitFirst(services)
 		if flags.Changed("confirmed-loss") {
 			query.ConfirmedLoss = &onlyConfirmedLoss
 		}
@@ -77,6 +85,13 @@ func addSearchFlags(command *cobra.Command) (buildQuery func() (client.Query, er
 		}
 		return query, err
 	}
+}
+
+func splitFirst(values []string) (first string, others []string) {
+	if len(values) == 0 {
+		return "", nil
+	}
+	return values[0], values[1:]
 }
 
 // singleValue is a pflag.Value that refuses a second value, which would otherwise replace the first.

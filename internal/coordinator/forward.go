@@ -51,6 +51,8 @@ func (n *Node) registerPeerHandlers(mux *http.ServeMux) {
 	locateOperation.register(n, mux)
 	mux.HandleFunc(partsPath, n.serveParts)
 	searchOperation.register(n, mux)
+	spanSearchOperation.register(n, mux)
+	aggregateOperation.register(n, mux)
 	termsOperation.register(n, mux)
 	endPositionOperation.register(n, mux)
 	n.registerStorageHandlers(mux)

@@ -21,6 +21,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/query"
+	"github.com/dalmora-pay/retrace/internal/query/spanindex"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
@@ -38,7 +40,9 @@ type Node struct {
 	hub     *hub.Hub
 	metrics *collector.Metrics
 	limits  triggerLimits
+	queries *query.Engine
 
+	indexScheduler    *spanindex.Scheduler
 	clock             pacing.Clock
 	replicas          sync.Map // Shard index to *replica.
 	leaderCount       atomic.Int64
@@ -65,7 +69,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	config.Membership.StoreLocation = config.Store.FormatLocation()
 	config.BroadcastBytesPerSecond = cmp.Or(config.BroadcastBytesPerSecond, defaultBroadcastBytesPerSecond)
 	node := &Node{
-		config: config, logger: logger, network: network,
+		config: config, logger: logger, network: network, queries: query.NewEngine(config.Budget), indexScheduler: spanindex.NewScheduler(),
 		metrics: collector.NewMetrics(registry), leadershipChanged: wait.NewSignal(), tombstonesLogged: wait.NewSignal(),
 	}
 	node.hub = hub.New(agentRouter{node}, network.DialStream, &node.clock, logger)
@@ -91,6 +95,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	peerMux.HandleFunc(wire.LinkPath, node.hub.ServeGateway)
 	network.RegisterMetrics(registry)
 	node.registerFleetMetrics(promauto.With(registry))
+	node.registerQueryMetrics(promauto.With(registry))
 
 	mux := http.NewServeMux()
 	mux.Handle("/", transport.RequireRole(transport.RoleCoordinator, peerMux))
@@ -116,7 +121,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 // Membership returns the interface for administrative operations.
 func (n *Node) Membership() *membership.Cluster { return n.cluster }
 
-// GetIndexedAttributes returns the searchable attribute keys: those of --indexed-attributes and of the settings.
+// GetIndexedAttributes returns the attribute keys that agents put in the header of a trace: those of --indexed-attributes and of the settings.
 func (n *Node) GetIndexedAttributes() []string {
 	keys := slices.Concat(n.config.IndexedAttributes, n.cluster.GetSettings().IndexedAttributes)
 	slices.Sort(keys)

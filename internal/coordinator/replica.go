@@ -10,6 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
 	"github.com/dalmora-pay/retrace/internal/coordinator/collector"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
+	"github.com/dalmora-pay/retrace/internal/query/spanindex"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
 	"github.com/dalmora-pay/retrace/internal/store"
 )
@@ -27,6 +28,7 @@ type replica struct {
 	shardIndex int
 	group      *raftgroup.Group
 	store      *store.Shard
+	spans      *spanindex.Index
 	stopExport func()
 	leadership atomic.Pointer[leadership]
 	collectors sync.WaitGroup
@@ -104,8 +106,12 @@ func (h replicaHost) OpenReplica(shardIndex int, directory string, group *raftgr
 	opened := &replica{
 		State: shard.NewState(shardStore), node: h.node, shardIndex: shardIndex, group: group, store: shardStore,
 		timeAppliedAt: time.Now(), throughput: admission.NewThroughput(time.Now()),
-		stopExport: h.node.export.StartShard(shardStore),
 	}
+	if err := opened.openSpanIndex(directory); err != nil {
+		shardStore.Close()
+		return nil, err
+	}
+	opened.stopExport = h.node.export.StartShard(shardStore)
 	h.node.replicas.Store(shardIndex, opened)
 	return opened, nil
 }
@@ -129,6 +135,7 @@ func (h replicaHost) CloseReplica(shardIndex int) {
 	replica.SetLeadership(0, false)
 	replica.collectors.Wait()
 	replica.stopExport()
+	replica.spans.Close()
 	replica.store.Close()
 }
 

@@ -119,6 +119,7 @@ type Query struct {
 	From, To      time.Time // Bounds on the acceptance time: From <= accepted < To.
 	Terms         Terms     // The trace must have all of them.
 	Status        Status
+	Gap           Gap
 	ConfirmedLoss *bool
 	MinDuration   time.Duration
 	MaxDuration   time.Duration

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
@@ -51,6 +52,14 @@ func ShortenTermValue(value []byte) []byte {
 	return fmt.Appendf(value[:prefixBytes], "…%016x", xxhash.Sum64(value))
 }
 
+// CutShortenedValue returns the prefix that ShortenTermValue has kept, if text ends as its results do.
+func CutShortenedValue(text string) (prefix string, isShortened bool) {
+	const hashDigitCount = 16
+	hashOffset := max(len(text)-hashDigitCount, 0)
+	prefix, hasEllipsis := strings.CutSuffix(text[:hashOffset], "…")
+	return prefix, hasEllipsis && strings.Trim(text[hashOffset:], "0123456789abcdef") == ""
+}
+
 // Terms is an encoded list of search terms: for each, the kind, the value's length as a uvarint, and the value.
 // The concatenation of two lists is a list.
 type Terms []byte
@@ -85,6 +94,16 @@ func (terms Terms) Contains(kind TermKind, value []byte) bool {
 		}
 	}
 	return false
+}
+
+// ContainsAll reports whether the list has every term of others.
+func (terms Terms) ContainsAll(others Terms) bool {
+	for kind, value := range others.All() {
+		if !terms.Contains(kind, value) {
+			return false
+		}
+	}
+	return true
 }
 
 // ListValues returns the sorted, distinct values of one kind. The result is not nil.

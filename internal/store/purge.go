@@ -36,6 +36,8 @@ type purger struct {
 	mutex sync.Mutex // Serializes purges.
 	// packRewriteCount and tableRewriteCount are the Catalog.RewriteCount up to which this replica's files are erased.
 	packRewriteCount, tableRewriteCount atomic.Int64
+	// getSpanIndexRewriteCount gives the same for the span index. It is nil if there is none.
+	getSpanIndexRewriteCount atomic.Pointer[func() int64]
 	// startedAtUnixMicro is the start of this replica's last successful purge.
 	startedAtUnixMicro atomic.Int64
 	// isRequested makes a purge due at once, and demand wakes its task.
@@ -307,7 +309,7 @@ func (s *Shard) findEmptySegments(ctx context.Context, reader segment.PackReader
 }
 
 func (s *Shard) serveRewriteCount(context.Context, struct{}) (int64, error) {
-	return min(s.purger.packRewriteCount.Load(), s.purger.tableRewriteCount.Load()), nil
+	return min(s.purger.packRewriteCount.Load(), s.purger.tableRewriteCount.Load(), s.getSpanIndexRewriteCount()), nil
 }
 
 // waitForErasure waits until each replica that answers has applied the erasures of the catalog to its files.

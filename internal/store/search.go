@@ -277,7 +277,7 @@ func (s *searcher) addCandidate(ctx context.Context, match candidate, locations 
 // findLastRow returns the header of the last page of trace that has the terms of the query, or nil.
 func (s *searcher) findLastRow(trace *tracePages) *model.TraceHeader {
 	for index := len(trace.pages) - 1; index >= 0; index-- {
-		if row := &trace.pages[index].Header; s.hasAllTerms(row) {
+		if row := &trace.pages[index].Header; row.Terms.ContainsAll(s.query.Terms) {
 			return row
 		}
 	}
@@ -309,18 +309,10 @@ func (s *searcher) addLostTrace(match candidate, header model.TraceHeader) {
 	}
 }
 
-func (s *searcher) hasAllTerms(header *model.TraceHeader) bool {
-	for kind, value := range s.query.Terms.All() {
-		if !header.Terms.Contains(kind, value) {
-			return false
-		}
-	}
-	return true
-}
-
 // addIfMatching checks what the table cannot: a lost segment changes the status, and two terms may share a hash.
 func (s *searcher) addIfMatching(header *model.TraceHeader) {
-	if !table.MatchesHeader(header, s.query) || !s.hasAllTerms(header) {
+	hasGap := s.query.Gap == model.GapUnknown || header.Gap == s.query.Gap
+	if !hasGap || !table.MatchesHeader(header, s.query) || !header.Terms.ContainsAll(s.query.Terms) {
 		return
 	}
 	rank, isListed := slices.BinarySearchFunc(s.results, s.query.GetCursor(header), func(result model.TraceHeader, cursor model.Cursor) int {

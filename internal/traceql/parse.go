@@ -58,8 +58,14 @@ func (p *parser) finish(expected string) error {
 }
 
 // Parse parses a query. The error is an *Error.
-func Parse(text string) (*Query, error) {
-	p := newParser(text)
+func Parse(text string) (*Query, error) { return newParser(text).parseQuery() }
+
+// ParseGenerated is Parse without MaxQueryBytes, for a query that a program has made of checked parameters with long values.
+func ParseGenerated(text string) (*Query, error) {
+	return (&parser{scanner: scanner{text: text}}).parseQuery()
+}
+
+func (p *parser) parseQuery() (*Query, error) {
 	p.query.Root = p.parsePipeline()
 	if p.acceptWord("with") {
 		p.parseHints()

@@ -12,7 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 )
 
-func TestDeleteListsAMatchBeyondThePossibleMatchesOfASearch(t *testing.T) {
+func TestDeleteFindsAnOperationBeyondTheTermsOfAHeader(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{
 		Coordinators: 1, Shards: 1, HostNames: localcluster.GetHostNames(1), BufferBytes: 128 * bytesize.MB,
@@ -25,7 +25,7 @@ func TestDeleteListsAMatchBeyondThePossibleMatchesOfASearch(t *testing.T) {
 	var ids []client.TraceID
 	for traceIndex := range 11 {
 		spans := []testSpan{{name: "batch", id: 1}}
-		for index := range uint64(2000) { // Their values fill the index of the trace.
+		for index := range uint64(2000) { // Their values fill the header of the trace.
 			spans = append(spans, testSpan{name: "item", id: 3 + index, parentID: 1, customize: func(span ptrace.Span) {
 				span.Attributes().PutStr("payment.id", fmt.Sprintf("%0450d", index))
 			}})
@@ -40,8 +40,8 @@ func TestDeleteListsAMatchBeyondThePossibleMatchesOfASearch(t *testing.T) {
 		waitForTrace(t, coordinator, ids[traceIndex])
 	}
 	for _, filter := range []string{"--trigger=manual", "--attribute=customer.id=c_42"} {
-		output, err := runRetrace(t, "delete", "--url", coordinator.APIURL, "--service=shop", "--operation=settle-0", filter)
-		require.Error(t, err, filter)
-		require.Contains(t, output, ids[0].String(), filter)
+		output, err := runRetrace(t, "delete", "--dry-run", "--url", coordinator.APIURL, "--service=shop", "--operation=settle-0", filter)
+		require.NoError(t, err, filter)
+		require.Equal(t, ids[0].String()+"\nTraces that would be deleted: 1.\n", output, filter)
 	}
 }

@@ -134,13 +134,22 @@ func checkCoordinatorFixture(t *testing.T, archiveName string) {
 	status, err := api.GetStatus(ctx)
 	require.NoError(t, err)
 	require.Len(t, status.Hosts, 3)
-	require.Equal(t, expected.Page, searchPayment(t, api))
+	page := searchPayment(t, api)
+	for index := range page.Traces {
+		page.Traces[index].Gap = "" // The fixtures are older than this field.
+	}
+	require.Equal(t, expected.Page.Traces, page.Traces)
+	require.Empty(t, page.NextPageToken)
 	for _, finished := range expected.Finished {
 		actual, err := api.WaitForTrace(ctx, finished.TraceID)
 		require.NoError(t, err)
 		require.JSONEq(t, string(finished.ResourceSpans), string(actual.ResourceSpans))
 		if actual.ResourceSpans = finished.ResourceSpans; finished.FirstFinishedAt.IsZero() { // Version 1 lacked these fields.
 			actual.RootService, actual.RootName, actual.DurationMS, actual.SpanHosts, actual.FirstFinishedAt = "", "", 0, nil, time.Time{}
+		}
+		actual.Gap = ""
+		for index := range actual.Missing {
+			actual.Missing[index].Unverified = false
 		}
 		require.Equal(t, finished, actual)
 	}

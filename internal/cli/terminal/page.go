@@ -23,6 +23,9 @@ func PrintPage(output io.Writer, page client.Page) error {
 	case page.Traces[0].SpanDurationMS != nil:
 		firstRow = slices.Insert(firstRow, spanDurationColumn, "SPAN DURATION")
 	}
+	if slices.ContainsFunc(page.Traces, func(trace client.Summary) bool { return len(trace.MatchedSpans) > 0 }) {
+		firstRow = append(firstRow, "FIRST SELECTED SPAN")
+	}
 	table := NewTable(output, firstRow...)
 	for _, trace := range page.Traces {
 		row := []any{
@@ -33,13 +36,14 @@ func PrintPage(output io.Writer, page client.Page) error {
 		if trace.SpanDurationMS != nil {
 			row = slices.Insert(row, spanDurationColumn, any(formatMilliseconds(*trace.SpanDurationMS)))
 		}
+		if len(trace.MatchedSpans) > 0 {
+			span := trace.MatchedSpans[0]
+			row = append(row, truncateText(span.Service+" "+span.Name, maxNameCharacters)+" on "+span.Host)
+		}
 		table.AddRow(row...)
 	}
-	if len(page.PossibleMatches) > 0 {
-		table.AddSection("These traces have too many distinct values to index them all, and may match:")
-	}
-	for _, id := range page.PossibleMatches {
-		table.AddRow(id)
+	if page.TimedOut {
+		table.AddSection("The search ended at --read-time. It has read the traces back to " + page.CoveredFrom.Local().Format(timeLayout) + ", and older ones may match.")
 	}
 	if page.NextPageToken != "" {
 		table.AddSection("For the next page, add --page-token " + page.NextPageToken)

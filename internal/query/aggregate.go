@@ -1,0 +1,271 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/query/spanindex"
+	"github.com/dalmora-pay/retrace/internal/traceql"
+)
+
+const (
+	// sampleSize is the count of candidates that a shard keeps at once. A longer timeout lists the next ones afterwards.
+	sampleSize = 64 << 10
+	// minSampleSize candidates of a shard are read whatever the timeout, so that an overloaded node still gives an estimate.
+	minSampleSize = 32
+	// aggregationBytes is the memory that an aggregation reserves on one shard. Full tables and samples take several times that,
+	// but need so many traces that few shards of a node have them at once.
+	aggregationBytes = 4 << 20
+)
+
+// AggregateKind says what an aggregation counts.
+type AggregateKind uint8
+
+// The values of AggregateKind. Each has a function that returns its traceCounter.
+const (
+	aggregateMetric AggregateKind = iota
+	aggregateSelected
+	aggregateBaseline
+	aggregateKeys
+	aggregateValues
+	aggregateCalls
+)
+
+// AggregateRequest asks a shard for the cells of one aggregation.
+type AggregateRequest struct {
+	Filter
+	Kind AggregateKind
+	// Timeout is the time after which the shard estimates the result from the traces that it has read.
+	Timeout time.Duration
+	Step    time.Duration `json:",omitempty"` // For aggregateMetric.
+	Field   traceql.Field `json:",omitzero"`  // For aggregateValues.
+	Keys    [][]byte      `json:",omitempty"` // For aggregateBaseline: the only keys to count.
+}
+
+// Aggregate is the result of an AggregateRequest.
+type Aggregate struct {
+	Cells []*Cell
+	// IsOverflowed says that some keys were not counted.
+	IsOverflowed bool
+	// ReadCount of about CandidateCount traces were read. They are equal unless IsSampled.
+	ReadCount, CandidateCount int
+	IsSampled                 bool
+}
+
+// traceCounter adds the spans of a trace to a table.
+type traceCounter func(*scannedTrace) error
+
+func newCounter(request *AggregateRequest, query *traceql.Query) (*table, traceCounter, error) {
+	cells := newTable(dropRareCells)
+	switch request.Kind {
+	case aggregateMetric:
+		cells.policy = failWhenFull
+		return cells, newMetricCounter(cells, query.Metric, request.SpanFrom, request.Step), nil
+	case aggregateSelected:
+		return cells, newSelectedCounter(cells), nil
+	case aggregateBaseline:
+		cells.policy = ignoreNewKeys
+		for _, key := range request.Keys {
+			cells.createCell(key)
+		}
+		return cells, newBaselineCounter(cells), nil
+	case aggregateKeys:
+		return cells, newKeyCounter(cells), nil
+	case aggregateValues:
+		return cells, newValueCounter(cells, request.Field), nil
+	case aggregateCalls:
+		return cells, newCallCounter(cells), nil
+	}
+	return nil, nil, fmt.Errorf("the kind of aggregation is %d, expected at most %d", request.Kind, aggregateCalls)
+}
+
+// everySpan is the query whose candidates are all traces.
+var everySpan, _ = traceql.Parse("{}")
+
+// Aggregate returns the cells of one shard.
+func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRequest) (result Aggregate, err error) {
+	deadline := time.Now().Add(request.Timeout)
+	p, err := newPlan(&request.Filter)
+	if err != nil {
+		return result, err
+	}
+	cells, countTrace, err := newCounter(&request, p.Queries[0])
+	if err != nil {
+		return result, err
+	}
+	release, err := e.reserveMemory(ctx, aggregationBytes)
+	if err != nil {
+		return result, err
+	}
+	defer release()
+	s := &scan{engine: e, shard: shard, plan: p, visitsAll: request.Kind == aggregateBaseline}
+	s.visit = func(trace *scannedTrace) error {
+		defer cells.finishTrace()
+		return countTrace(trace)
+	}
+	selection := p.Selection
+	if s.visitsAll {
+		selection.Queries = []*traceql.Query{everySpan}
+	}
+	sampleRate := 0.0
+	for order := (sampleOrder{engine: e, shard: shard, selection: &selection}); sampleRate < 1; {
+		sample, err := order.listNextSample(ctx)
+		if err != nil {
+			return result, err
+		}
+		s.shouldStop = func(spanindex.Candidate) bool {
+			takenCount := result.ReadCount + len(sample) - len(s.candidates)
+			return takenCount >= minSampleSize && time.Now().After(deadline) || cells.policy == failWhenFull && cells.isOverflowed
+		}
+		readCount, err := s.readPrefix(ctx, sample)
+		if err != nil {
+			return result, err
+		}
+		result.ReadCount += readCount
+		sampleRate = order.getCoveredShare(sample[readCount:])
+		if readCount < len(sample) || time.Now().After(deadline) {
+			break
+		}
+	}
+	result.CandidateCount = int(math.Round(float64(result.ReadCount) / sampleRate))
+	result.IsSampled = sampleRate < 1
+	result.Cells = cells.listCells(sampleRate)
+	result.IsOverflowed = cells.isOverflowed
+	return result, nil
+}
+
+// sampleOrder lists the candidates of a shard in the order of a hash of their IDs, so every prefix is a uniform sample of traces.
+type sampleOrder struct {
+	engine    *Engine
+	shard     Shard
+	selection *spanindex.Selection
+	// The last sample has the hashes from firstHash up to lastHash.
+	firstHash, lastHash uint64
+	isStarted           bool
+	sample              []hashedCandidate
+}
+
+type hashedCandidate struct {
+	hash uint64
+	spanindex.Candidate
+}
+
+// hashCandidate is independent of the hash that selects the shard, and of sampling rules, which use the ID's own bits.
+func hashCandidate(candidate spanindex.Candidate) uint64 { return xxh3.Hash(candidate.TraceID[:]) }
+
+// listNextSample returns the candidates that follow those of the previous call, at most 2*sampleSize.
+func (o *sampleOrder) listNextSample(ctx context.Context) ([]spanindex.Candidate, error) {
+	if o.isStarted {
+		o.firstHash = o.lastHash + 1
+	}
+	o.isStarted = true
+	o.lastHash = math.MaxUint64
+	o.sample = o.sample[:0]
+	parts, err := o.shard.ListParts(ctx, o.selection)
+	for err == nil && len(parts) > 0 {
+		var inner []spanindex.Part
+		var candidates []spanindex.Candidate
+		inner, candidates, err = parts[len(parts)-1].Load(ctx)
+		parts = append(parts[:len(parts)-1], inner...)
+		if err == nil && len(candidates) > 0 {
+			err = o.engine.budget.RunTask(ctx, func() error {
+				o.addCandidates(candidates)
+				return nil
+			})
+		}
+	}
+	o.sortSample()
+	sample := make([]spanindex.Candidate, len(o.sample))
+	for index, hashed := range o.sample {
+		sample[index] = hashed.Candidate
+	}
+	return sample, err
+}
+
+func (o *sampleOrder) addCandidates(candidates []spanindex.Candidate) {
+	for _, candidate := range candidates {
+		if hash := hashCandidate(candidate); hash >= o.firstHash && hash <= o.lastHash {
+			o.sample = append(o.sample, hashedCandidate{hash, candidate})
+		}
+		if len(o.sample) >= 2*sampleSize {
+			o.sortSample()
+			o.lastHash = o.sample[min(len(o.sample), sampleSize)-1].hash
+			o.sample = slices.DeleteFunc(o.sample, func(listed hashedCandidate) bool { return listed.hash > o.lastHash })
+		}
+	}
+}
+
+// sortSample also removes the further candidates of a trace.
+func (o *sampleOrder) sortSample() {
+	slices.SortFunc(o.sample, func(a, b hashedCandidate) int {
+		if a.hash != b.hash {
+			return cmp.Compare(a.hash, b.hash)
+		}
+		return getCursor(a.Candidate).Compare(getCursor(b.Candidate))
+	})
+	o.sample = slices.CompactFunc(o.sample, func(a, b hashedCandidate) bool { return getCursor(a.Candidate) == getCursor(b.Candidate) })
+}
+
+// getCoveredShare returns the probability with which a trace was read, if unread remains of the last sample.
+func (o *sampleOrder) getCoveredShare(unread []spanindex.Candidate) float64 {
+	if len(unread) > 0 {
+		return min(float64(hashCandidate(unread[0]))/math.MaxUint64, math.Nextafter(1, 0))
+	}
+	return float64(o.lastHash) / math.MaxUint64
+}
+
+// mergedCells is the sum of the Aggregate of all shards.
+type mergedCells struct {
+	cells        map[string]*Cell
+	isOverflowed bool
+	sample       client.Sample
+}
+
+// aggregateShards fails if a shard cannot answer, so a result never silently lacks one.
+func aggregateShards(ctx context.Context, cluster Cluster, request AggregateRequest) (*mergedCells, error) {
+	shardCount, err := cluster.CountShards()
+	if err != nil {
+		return nil, err
+	}
+	merged := &mergedCells{cells: make(map[string]*Cell)}
+	var mutex sync.Mutex
+	return merged, forEachShard(ctx, shardCount, func(ctx context.Context, shard int) error {
+		result, err := cluster.AggregateShard(ctx, shard, request)
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		return merged.addAggregate(result)
+	})
+}
+
+func (m *mergedCells) addAggregate(result Aggregate) error {
+	m.isOverflowed = m.isOverflowed || result.IsOverflowed
+	m.sample.IsSampled = m.sample.IsSampled || result.IsSampled
+	m.sample.TracesRead += result.ReadCount
+	m.sample.CandidateTraces += result.CandidateCount
+	for _, cell := range result.Cells {
+		sum := m.cells[string(cell.Key)]
+		if sum == nil && len(m.cells) >= 2*maxCellCount {
+			m.isOverflowed = true
+			continue
+		}
+		if sum == nil {
+			sum = &Cell{Key: cell.Key, Min: cell.Min, Max: cell.Max}
+			m.cells[string(cell.Key)] = sum
+		}
+		if err := sum.addCell(cell); err != nil {
+			return fmt.Errorf("merge the quantiles of a shard: %w", err)
+		}
+	}
+	return nil
+}
