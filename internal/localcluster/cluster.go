@@ -50,6 +50,8 @@ type Options struct {
 	DefaultPorts bool
 	// Partitionable routes cluster traffic through relays in this process, for Cluster.Partition. Linux only.
 	Partitionable bool
+	// StallableDisks routes the coordinators' fsync calls through this process, for Node.StallDisk. Linux only.
+	StallableDisks bool
 	// CredentialsDirectory is the output of "retrace admin credentials". It enables mutual TLS and tokens.
 	CredentialsDirectory string
 	AgentFlags           []string

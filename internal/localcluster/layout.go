@@ -54,6 +54,9 @@ func (c *Cluster) defineCoordinator(index int, ports []int, peers string) *Node 
 	node.ClusterAddress = formatAddress(ports[len(ports)-1])
 	node.MarkDirectory = filepath.Join(c.runtimeDirectory, node.Name)
 	node.Client = client.New(node.APIURL, c.AdminToken)
+	if c.options.StallableDisks {
+		node.diskGate = new(diskGate)
+	}
 	node.Command = slices.Concat(c.buildCommandPrefix(node, transport.RoleCoordinator), []string{
 		"--name", node.Name,
 		"--mark-dir", node.MarkDirectory,

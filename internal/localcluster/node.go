@@ -41,6 +41,7 @@ type Node struct {
 	BufferDirectory string `json:"buffer_dir,omitempty"`
 
 	partitionID atomic.Uint64 // Two nodes reach each other if theirs are equal.
+	diskGate    *diskGate     // Nil unless its disk can stall.
 
 	mutex   sync.Mutex
 	process *os.Process   // Nil unless the node is running.
@@ -134,12 +135,19 @@ func (n *Node) startProcessLocked(arguments []string) error {
 	return nil
 }
 
-func (n *Node) superviseProcess(command *exec.Cmd, started chan<- error, exited chan<- struct{}) {
+func (n *Node) superviseProcess(command *exec.Cmd, started chan<- error, exited chan struct{}) {
 	// Linux sends the parent-death signal when the creating thread exits, so that thread must outlive the child.
 	runtime.LockOSThread()
 	restoreThreadPriority()
-	err := command.Start()
+	var err error
+	if n.diskGate != nil {
+		err = n.diskGate.interceptSyncs(exited)
+	}
+	if err == nil {
+		err = command.Start()
+	}
 	if started <- err; err != nil {
+		close(exited)
 		return
 	}
 	_ = command.Wait() // Faults make a failure status normal; the log has the cause of any other.

@@ -33,9 +33,16 @@ type injector struct {
 	agents       map[int]*process // By host index. It lacks the hosts of other machines.
 }
 
-// NeedsPartitions reports whether the cluster for a scenario must be started with Options.Partitionable.
-func NeedsPartitions(s *scenario.Scenario) bool {
-	return slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool { return fault.Action == scenario.ActionPartition })
+// ConfigureCluster enables the options of a cluster that the faults of s need.
+func ConfigureCluster(options *localcluster.Options, s *scenario.Scenario) {
+	for _, fault := range s.Faults {
+		switch fault.Action {
+		case scenario.ActionPartition:
+			options.Partitionable = true
+		case scenario.ActionStallDisk:
+			options.StallableDisks = true
+		}
+	}
 }
 
 // NeedsLocalCoordinators reports whether Run can inject the fault only into a cluster that has its own coordinators.
@@ -147,6 +154,8 @@ func (in *injector) applyAction(ctx context.Context, fault scenario.Fault, targe
 				target.pauseUntil(ctx, end)
 			case scenario.ActionSlow:
 				target.throttleUntil(ctx, end)
+			case scenario.ActionStallDisk:
+				failures[index] = target.stallDiskUntil(ctx, end)
 			case scenario.ActionRestart:
 				failures[index] = target.restartAt(ctx, end, func() error { return snapshot.applyDiskMode(target, fault.Disk) })
 			case scenario.ActionUpgrade:

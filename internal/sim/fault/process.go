@@ -26,6 +26,7 @@ type process struct {
 	host       int // The host index of an agent.
 	hasFault   atomic.Bool
 	faultCount atomic.Int64
+	stallCount atomic.Int64
 
 	// mutex is held while the node is started, paused or resumed, and while its files are copied or replaced.
 	mutex    sync.Mutex
@@ -70,6 +71,17 @@ func (p *process) pauseUntil(ctx context.Context, end time.Time) {
 		p.setPaused(false)
 		p.hasFault.Store(false)
 	}
+}
+
+func (p *process) stallDiskUntil(ctx context.Context, end time.Time) error {
+	defer p.hasFault.Store(false)
+	p.stallCount.Add(1)
+	resume, err := p.node.StallDisk()
+	if err == nil {
+		sleepUntil(ctx, end)
+		resume()
+	}
+	return err
 }
 
 func (p *process) throttleUntil(ctx context.Context, end time.Time) {

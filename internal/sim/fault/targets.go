@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -29,6 +30,9 @@ func (in *injector) listCandidates(fault scenario.Occurrence) (candidates []*pro
 func (in *injector) claimTargets(ctx context.Context, fault scenario.Fault, candidates []*process) []*process {
 	if fault.TargetsAgents() {
 		return slices.DeleteFunc(slices.Clone(candidates), func(agent *process) bool { return !agent.waitAndClaim(ctx) })
+	}
+	if fault.Action == scenario.ActionStallDisk { // A repeated stall reaches every node in turn.
+		candidates = slices.SortedStableFunc(slices.Values(candidates), func(a, b *process) int { return cmp.Compare(a.stallCount.Load(), b.stallCount.Load()) })
 	}
 	shards := in.getShards(ctx)
 	if fault.Target == scenario.TargetStorageNode {

@@ -65,11 +65,12 @@ func (r *run) startCluster(ctx context.Context) (*localcluster.Cluster, error) {
 	options := localcluster.Options{
 		Binary: binary, DataDirectory: r.dataDirectory, BufferBytesByHost: map[string]int64{},
 		Shards: r.options.ShardCount, CoordinatorAddresses: r.options.CoordinatorAddresses,
-		Partitionable: fault.NeedsPartitions(r.scenario), CredentialsDirectory: r.options.CredentialsDirectory,
-		AgentFlags: r.options.AgentFlags, CoordinatorFlags: r.options.CoordinatorFlags,
+		CredentialsDirectory: r.options.CredentialsDirectory,
+		AgentFlags:           r.options.AgentFlags, CoordinatorFlags: r.options.CoordinatorFlags,
 		CPUList: r.options.NodeCPUs, CoordinatorCPUList: r.options.CoordinatorCPUs,
 		Niceness: r.options.NodeNiceness, BasePort: r.options.BasePort,
 	}
+	fault.ConfigureCluster(&options, r.scenario)
 	if !r.options.hasExternalCoordinators() {
 		options.Coordinators = r.options.CoordinatorCount
 	}

@@ -7,13 +7,14 @@ import (
 	"slices"
 )
 
-// Values of Fault.Action. The last three apply only to agents.
+// Values of Fault.Action. ActionStallDisk applies only to coordinators, and the last three only to agents.
 const (
 	ActionKill      = "kill"
 	ActionRestart   = "restart"
 	ActionPause     = "pause"
 	ActionSlow      = "slow"
 	ActionPartition = "partition"
+	ActionStallDisk = "stall_disk"
 	ActionUpgrade   = "upgrade"
 	ActionRetire    = "retire"
 	ActionCrash     = "crash"
@@ -93,7 +94,7 @@ func (s *Scenario) readFault(m *mapping) Fault {
 	fault := Fault{
 		AtS:       m.readNumber("at_s", 0, 0, s.DurationS),
 		EveryS:    m.readNumber("every_s", 0, 0, maxSeconds),
-		Action:    m.readChoice("action", ActionKill, ActionRestart, ActionPause, ActionSlow, ActionPartition, ActionUpgrade, ActionRetire, ActionCrash),
+		Action:    m.readChoice("action", ActionKill, ActionRestart, ActionPause, ActionSlow, ActionPartition, ActionStallDisk, ActionUpgrade, ActionRetire, ActionCrash),
 		Target:    m.readChoice("target", append(coordinatorTargets, TargetHotAgent, TargetRandomAgent, TargetRandomService, TargetStorageNode)...),
 		Shard:     m.readIntegerOrAll("shard", 0),
 		Count:     m.readIntegerOrAll("count", 1),
@@ -108,6 +109,9 @@ func (s *Scenario) readFault(m *mapping) Fault {
 	}
 	if (fault.Action == ActionUpgrade || fault.RemovesHost()) && !fault.TargetsAgents() {
 		m.reportf("action", "%s applies only to agents, not to %s", fault.Action, fault.Target)
+	}
+	if fault.Action == ActionStallDisk && fault.TargetsAgents() {
+		m.reportf("action", "%s applies only to coordinators, not to %s", fault.Action, fault.Target)
 	}
 	if fault.TargetsServices() {
 		checkServiceFault(m, &fault, hasDisk)

@@ -76,6 +76,7 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 
 		"faults.0={at_s: 1, action: slow, target: random_service}":                 "expected restart or pause for random_service",
 		"faults.0={at_s: 1, action: pause, target: random_service, duration_s: 0}": "expected at least 0.1",
+		"faults.0.action=stall_disk":                                               "stall_disk applies only to coordinators",
 		"faults.0={at_s: 1, action: retire, target: coordinator}":                  "retire applies only to agents",
 		"classes.0={name: a, async_probability: 0.6, timeout_probability: 0.5}":    "exceeds 1 - async_probability",
 	} {
