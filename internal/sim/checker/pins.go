@@ -39,9 +39,16 @@ func (w *worker) measurePinLatency(o *outcome, trace *client.Trace) {
 			}
 			o.pinLatency = max(o.pinLatency, pin.latency)
 			if o.hasPinLatency() {
-				w.outcomes.HostLags.AddSample(int(visits[index].Host), o.triggerTime, pin.latency)
+				w.recordHostPin(int(visits[index].Host), o.triggerTime, pin.latency)
 			}
 		}
+	}
+}
+
+func (w *worker) recordHostPin(host int, triggerTime, latency time.Duration) {
+	w.outcomes.HostLags.AddSample(host, triggerTime, latency)
+	if latency != report.InfiniteLatency && w.peak.Contains(triggerTime) {
+		w.outcomes.HostLags.AddPeakPin(host, triggerTime+latency)
 	}
 }
 

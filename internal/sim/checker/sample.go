@@ -91,20 +91,25 @@ func (c *Checker) RecordPolling(outcomes *report.Outcomes, polled *PollResult, f
 		c.recordFirstReadLosses(outcomes, p.losses, index)
 		for _, next := range p.samples {
 			if _, isAccepted := c.findFirstTrigger(&next.request, nil); isAccepted {
-				p.recordSample(outcomes.Triggers[p.stream.Phase.Name], next, index)
+				p.recordSample(outcomes, next, index)
 				c.checkEarlyAnswer(outcomes, next, index)
 			}
 		}
 	}
 }
 
-func (p *poller) recordSample(trigger *report.TriggerOutcomes, polled *sample, faults *faultIndex) {
+func (p *poller) recordSample(outcomes *report.Outcomes, polled *sample, faults *faultIndex) {
+	trigger := outcomes.Triggers[p.stream.Phase.Name]
 	trigger.ReadableLatency.AddSample(polled.finishedLatency)
 	latency := p.measureStoredLatency(polled)
 	if faults.isSampleUnaffected(polled) {
 		trigger.StoredLatency.AddSample(latency)
 		if latency != report.InfiniteLatency {
 			trigger.Storage.AddStoredTime(p.peak, polled.trigger.Time, polled.trigger.Time+latency)
+		}
+		if latency != report.InfiniteLatency && p.peak.Contains(polled.trigger.Time) {
+			shard := &outcomes.Shards[polled.request.TraceID.Shard(len(outcomes.Shards))]
+			shard.Extend(report.PhaseEnds{LastStoredS: (polled.trigger.Time + latency).Seconds()})
 		}
 	}
 	if polled.isStored() {

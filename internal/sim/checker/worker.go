@@ -100,6 +100,7 @@ func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, re
 	if o.Complete+o.Incomplete > 0 {
 		w.recordSlowFinish(o, trace)
 		w.classifyGap(o, trace)
+		w.recordPhaseEnds(o, trace)
 		if trace.Broadcast {
 			o.Broadcast = 1
 		}
@@ -230,6 +231,21 @@ func (w *worker) recordOutcome(o *outcome) {
 			record(&window.Counts, &window.PinLatency)
 		}
 	}
+}
+
+func (w *worker) recordPhaseEnds(o *outcome, trace *client.Trace) {
+	if !o.isUnaffected || !w.peak.Contains(o.triggerTime) {
+		return
+	}
+	ends := report.PhaseEnds{LastStoredS: o.deferral.getCollectionStart(o.triggerTime).Seconds(), LastFinishS: w.getFirstFinishTime(trace).Seconds()}
+	key := ledger.NewKey(o.request.Index, 0)
+	if answer := w.answers.GetAnswer(key); answer.IsAccepted() {
+		ends.LastAnswerS = (o.request.Sources[0].Time + w.answers.GetDelay(key)).Seconds()
+		if answer == ledger.Accepted {
+			ends.LastStoredS = ends.LastAnswerS
+		}
+	}
+	w.outcomes.Shards[o.request.TraceID.Shard(len(w.outcomes.Shards))].Extend(ends)
 }
 
 func (w *worker) recordStorage(storage *report.Storage, o *outcome) {

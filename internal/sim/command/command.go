@@ -17,7 +17,7 @@ func NewRoot() *cobra.Command {
 		SilenceUsage: true,
 	}
 	root.PersistentFlags().Bool("verbose", false, "log connection and export errors of the simulated services")
-	root.AddCommand(newRunCommand(), newMergeCommand(), newGoodputCommand(), newPlotCommand(), newServiceCommand())
+	root.AddCommand(newRunCommand(), newMergeCommand(), newGoodputCommand(), newPlotCommand(), newFleetCommand(), newServiceCommand())
 	return root
 }
 

@@ -78,8 +78,13 @@ func registerDistributedFlags(flags *pflag.FlagSet, options *runner.Options) {
 	flags.IntVar(&options.Machine.Index, "machine-index", 0, "`index` of this machine, from 0")
 	flags.IntVar(&options.Machine.Count, "machine-count", 1, "`count` of machines that run agents")
 	flags.StringVar(&options.ExchangeAddress, "exchange-address", "", "`host:port` on which machine 0 listens, to start the run, share the answers to triggers and merge the results")
-	flags.Int64Var(&options.StartUnixS, "start-time", 0, "start of the warmup in Unix `seconds`, equal on all machines (default: once all machines are ready)")
 	flags.DurationVar(&options.ClockOffset, "clock-offset", 0, "declare that the clocks of some machines are wrong by this much, such as 1h or -1h")
 	flags.BoolVar(&options.SkipExternalFaults, "skip-external-faults", false, "omit the scenario's partitions and coordinator faults, in order to inject them from outside")
+	registerScheduleFlags(flags, options)
+}
+
+// registerScheduleFlags registers what faults from outside need.
+func registerScheduleFlags(flags *pflag.FlagSet, options *runner.Options) {
+	flags.Int64Var(&options.StartUnixS, "start-time", 0, "start of the warmup in Unix `seconds`, equal on all machines (default: once all machines are ready)")
 	flags.StringArrayVar(&options.DeclaredFaults, "declare-fault", nil, "declare a fault that is injected from outside, as `ACTION,ROLE=NAME,START_S,END_S` with ROLE coordinator, host or machine (repeatable)")
 }

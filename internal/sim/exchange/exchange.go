@@ -90,6 +90,12 @@ func (e *Exchange) WriteValue(ctx context.Context, name string, value []byte) er
 	return err
 }
 
+// WriteSharedValue is WriteValue in the name of machine 0, for a value that any machine may be the first to write.
+func (e *Exchange) WriteSharedValue(ctx context.Context, name string, value []byte) error {
+	_, err := e.retryRequest(ctx, http.MethodPut, name, 0, value)
+	return err
+}
+
 // ReadValue waits for a machine's value of name.
 func (e *Exchange) ReadValue(ctx context.Context, name string, machineIndex int) ([]byte, error) {
 	return e.retryRequest(ctx, http.MethodGet, name, machineIndex, nil)

@@ -23,10 +23,12 @@ type HostLags struct {
 	SumsMS     []int64 `json:"sums_ms"`
 	MaxesMS    []int64 `json:"maxes_ms"`
 	MaxTimesS  []int64 `json:"max_times_s"`
+	// LastPinsMS is the scenario time of the last pin for a trigger of the peak.
+	LastPinsMS []int64 `json:"last_pins_ms"`
 }
 
 func (l *HostLags) listColumns() []*[]int64 {
-	return []*[]int64{&l.PinCounts, &l.LostCounts, &l.SumsMS, &l.MaxesMS, &l.MaxTimesS}
+	return []*[]int64{&l.PinCounts, &l.LostCounts, &l.SumsMS, &l.MaxesMS, &l.MaxTimesS, &l.LastPinsMS}
 }
 
 func newHostLags(hostCount int) (lags HostLags) {
@@ -50,6 +52,11 @@ func (l *HostLags) AddSample(host int, triggerTime, latency time.Duration) {
 	l.addPins(host, 1, milliseconds, milliseconds, int64(triggerTime/time.Second))
 }
 
+// AddPeakPin extends LastPinsMS.
+func (l *HostLags) AddPeakPin(host int, pinTime time.Duration) {
+	l.LastPinsMS[host] = max(l.LastPinsMS[host], pinTime.Milliseconds())
+}
+
 func (l *HostLags) addPins(host int, pinCount, sumMS, maxMS, maxTimeS int64) {
 	l.PinCounts[host] += pinCount
 	if l.SumsMS[host] += sumMS; maxMS > l.MaxesMS[host] {
@@ -60,6 +67,7 @@ func (l *HostLags) addPins(host int, pinCount, sumMS, maxMS, maxTimeS int64) {
 func (l *HostLags) merge(other *HostLags) {
 	for host, lostCount := range other.LostCounts {
 		l.LostCounts[host] += lostCount
+		l.LastPinsMS[host] = max(l.LastPinsMS[host], other.LastPinsMS[host])
 		l.addPins(host, other.PinCounts[host], other.SumsMS[host], other.MaxesMS[host], other.MaxTimesS[host])
 	}
 }
@@ -75,6 +83,7 @@ type HostReport struct {
 	MeanMS    float64 `json:"mean_pin_latency_ms"`
 	MaxMS     int64   `json:"max_pin_latency_ms"`
 	MaxAtS    int64   `json:"max_at_s"`
+	LastPinS  float64 `json:"last_pin_s"`
 }
 
 func (l *HostLags) buildReports(s *scenario.Scenario, machineCount int) (reports []HostReport) {
@@ -82,16 +91,30 @@ func (l *HostLags) buildReports(s *scenario.Scenario, machineCount int) (reports
 	for host, name := range s.GetHostNames() {
 		reports = append(reports, HostReport{
 			Host: name, Index: host, Machine: host % machineCount, Ingest: ingests[s.Fleet.GetService(host)].String(),
-			PinCount: l.PinCounts[host], LostCount: l.LostCounts[host], MaxMS: l.MaxesMS[host], MaxAtS: l.MaxTimesS[host],
+			PinCount: l.PinCounts[host], LostCount: l.LostCounts[host], MaxMS: l.MaxesMS[host], MaxAtS: l.MaxTimesS[host], LastPinS: float64(l.LastPinsMS[host]) / 1000,
 			MeanMS: math.Round(10*float64(l.SumsMS[host])/float64(max(1, l.PinCounts[host]))) / 10,
 		})
 	}
 	return reports
 }
 
+// PhaseEnds holds the scenario times of the last events of the unaffected requests that were triggered in the peak.
+type PhaseEnds struct {
+	LastAnswerS float64 `json:"last_answer_s"`
+	// LastStoredS is the latest of the grants, the answers stored: true and the times at which polled traces were stored.
+	LastStoredS float64 `json:"last_stored_s"`
+	LastFinishS float64 `json:"last_finish_s"`
+}
+
+// Extend keeps the later of each time.
+func (p *PhaseEnds) Extend(other PhaseEnds) {
+	*p = PhaseEnds{max(p.LastAnswerS, other.LastAnswerS), max(p.LastStoredS, other.LastStoredS), max(p.LastFinishS, other.LastFinishS)}
+}
+
 // ShardOutcomes accumulates the requests of one shard.
 type ShardOutcomes struct {
 	Counts
+	PhaseEnds
 	AcceptanceLatency Histogram `json:"acceptance_latency"`
 	PinLatency        Histogram `json:"pin_latency"`
 }
@@ -102,13 +125,14 @@ type ShardReport struct {
 	// Leader is the leader at the start of the run.
 	Leader string `json:"leader"`
 	Counts
+	PhaseEnds
 	AcceptanceLatencyMS Percentiles `json:"acceptance_latency_ms"`
 	PinLatencyMS        Percentiles `json:"pin_latency_ms"`
 }
 
 func buildShardReports(shards []ShardOutcomes, leaders []string) (reports []ShardReport) {
 	for index, shard := range shards {
-		reports = append(reports, ShardReport{index, leaders[index], shard.Counts, shard.AcceptanceLatency.GetPercentiles(), shard.PinLatency.GetPercentiles()})
+		reports = append(reports, ShardReport{index, leaders[index], shard.Counts, shard.PhaseEnds, shard.AcceptanceLatency.GetPercentiles(), shard.PinLatency.GetPercentiles()})
 	}
 	return reports
 }

@@ -203,6 +203,7 @@ func (o *Outcomes) Merge(other *Outcomes) {
 	for index := range other.Shards {
 		shard, added := &o.Shards[index], &other.Shards[index]
 		shard.Merge(&added.Counts)
+		shard.Extend(added.PhaseEnds)
 		shard.AcceptanceLatency.Merge(&added.AcceptanceLatency)
 		shard.PinLatency.Merge(&added.PinLatency)
 	}

@@ -43,7 +43,7 @@ func (r *Report) PrintSummary(output io.Writer) {
 func (r *Report) printKeyFigures(output io.Writer) {
 	fmt.Fprintf(output, "valid: %t, violations: %d; complete:", r.Valid, r.ViolationCount)
 	for _, name := range slices.Sorted(maps.Keys(r.Triggers)) {
-		fmt.Fprintf(output, " %q %s", name, formatShare(r.Triggers[name].Complete, r.Triggers[name].Offered))
+		fmt.Fprintf(output, " %q %s", name, FormatShare(r.Triggers[name].Complete, r.Triggers[name].Offered))
 	}
 	fmt.Fprintf(output, "; peak: %.0f traces/s, %.0f stored/s, %s, pin p99 %s ms, %.0f µs/trace; cores: agents %.2f, coordinators %.2f, generator %.2f; coordinator RSS %d MB\n",
 		r.Goodput.TracesPerS, r.Goodput.StoredPerS, r.Goodput.Verdict, formatLatency(r.Goodput.PinLatencyMS.P99), r.Goodput.CoordinatorMicrosPerTrace,
@@ -55,18 +55,18 @@ func (r *Report) printTable(output io.Writer) {
 	fmt.Fprintln(table, "\toffered\trefused\tdeferred\tincomplete\tcomplete\twhole\twhole, no gap\tpin p50/p99 ms")
 	printRow := func(label string, counts Counts, pinLatency string) {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", label, counts.Offered, counts.Refused, counts.Deferred, counts.Incomplete,
-			formatShare(counts.Complete, counts.Offered), formatShare(counts.Whole, counts.Offered), formatShare(counts.NoGap, counts.Offered), pinLatency)
+			FormatShare(counts.Complete, counts.Offered), FormatShare(counts.Whole, counts.Offered), FormatShare(counts.NoGap, counts.Offered), pinLatency)
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Triggers)) {
 		trigger := r.Triggers[name]
-		printRow(fmt.Sprintf("%q", name), trigger.Counts, formatPercentiles(trigger.PinLatencyMS))
+		printRow(fmt.Sprintf("%q", name), trigger.Counts, FormatPercentiles(trigger.PinLatencyMS))
 		if trigger.Unaffected.Offered < trigger.Offered {
 			printRow("  unaffected", trigger.Unaffected, "")
 			printRow("  unrelated", trigger.Unrelated, "")
 		}
 	}
 	for _, window := range r.Windows {
-		printRow(fmt.Sprintf("%g-%g s", window.StartS, window.EndS), window.Counts, formatPercentiles(window.PinLatencyMS))
+		printRow(fmt.Sprintf("%g-%g s", window.StartS, window.EndS), window.Counts, FormatPercentiles(window.PinLatencyMS))
 	}
 	table.Flush()
 }
@@ -76,8 +76,8 @@ func (r *Report) printLatencies(output io.Writer) {
 	fmt.Fprintln(table, "p50/p99 ms until\tpinned\tanswered\tstored\tfinished\tanswers unstored\tstored/s in the peak\trate")
 	for _, name := range slices.Sorted(maps.Keys(r.Triggers)) {
 		trigger := r.Triggers[name]
-		fmt.Fprintf(table, "%q\t%s\t%s\t%s\t%s\t%d\t%.0f\t%s\n", name, formatPercentiles(trigger.PinLatencyMS), formatPercentiles(trigger.AcceptanceLatencyMS),
-			formatPercentiles(trigger.StoredLatencyMS), formatPercentiles(trigger.ReadableLatencyMS), trigger.Unstored, trigger.StoredPerS, trigger.Verdict)
+		fmt.Fprintf(table, "%q\t%s\t%s\t%s\t%s\t%d\t%.0f\t%s\n", name, FormatPercentiles(trigger.PinLatencyMS), FormatPercentiles(trigger.AcceptanceLatencyMS),
+			FormatPercentiles(trigger.StoredLatencyMS), FormatPercentiles(trigger.ReadableLatencyMS), trigger.Unstored, trigger.StoredPerS, trigger.Verdict)
 	}
 	table.Flush()
 }
@@ -98,21 +98,22 @@ func (r *Report) printCompleteness(output io.Writer) {
 				total.Offered += second.Offered
 				total.Complete += second.Complete
 			}
-			fmt.Fprintf(output, " %d s: %s;", end, formatShare(total.Complete, total.Offered))
+			fmt.Fprintf(output, " %d s: %s;", end, FormatShare(total.Complete, total.Offered))
 		}
 		fmt.Fprintln(output)
 	}
 }
 
-// formatShare rounds down, so that a share below 1 does not print as 100%.
-func formatShare(count, total int64) string {
+// FormatShare rounds down, so that a share below 1 does not print as 100%.
+func FormatShare(count, total int64) string {
 	if total == 0 {
 		return "-"
 	}
 	return fmt.Sprintf("%.3f%%", math.Floor(1e5*float64(count)/float64(total))/1e3)
 }
 
-func formatPercentiles(percentiles Percentiles) string {
+// FormatPercentiles returns the median and the 99th percentile.
+func FormatPercentiles(percentiles Percentiles) string {
 	if percentiles.SampleCount == 0 {
 		return "-"
 	}

@@ -42,7 +42,9 @@ func createDataDirectory(parent string) (string, error) {
 	return os.MkdirTemp(parent, "retrace-sim-")
 }
 
-func findBinary(path string) (string, error) {
+// FindBinary returns the path of the retrace executable.
+func (o *Options) FindBinary() (string, error) {
+	path := o.Binary
 	if path == "" {
 		executable, err := os.Executable()
 		if err != nil {
@@ -58,7 +60,7 @@ func findBinary(path string) (string, error) {
 }
 
 func (r *run) startCluster(ctx context.Context) (*localcluster.Cluster, error) {
-	binary, err := findBinary(r.options.Binary)
+	binary, err := r.options.FindBinary()
 	if err != nil {
 		return nil, err
 	}

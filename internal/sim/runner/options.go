@@ -56,9 +56,13 @@ type Options struct {
 	Generator        generator.Options
 	CheckWorkerCount int
 	ProfileDirectory string
-	ResultPath       string
+	// ProfilesOnlyAgents is for coordinators that record their own profiles. It has no flag.
+	ProfilesOnlyAgents bool
+	ResultPath         string
 
-	// OnFinishedTrace and WatchCluster have no flag, and may be nil. WatchCluster runs beside the generator, and the check waits for it.
+	// These have no flag, and may be nil. OnReady precedes the wait for other machines.
+	// WatchCluster runs beside the generator, and the check waits for it.
+	OnReady         func()
 	OnFinishedTrace func(checker.FinishedTrace)
 	WatchCluster    func(context.Context, *localcluster.Cluster, *clock.Clock)
 

@@ -33,7 +33,7 @@ func (r *run) saveProfiles(ctx context.Context) error {
 	if r.hosts[0] < r.scenario.Fleet.HotHosts {
 		urls["hot-agent"] = r.cluster.Agents[0].HTTPURL
 	}
-	if r.options.Machine.Index == 0 {
+	if r.options.Machine.Index == 0 && !r.options.ProfilesOnlyAgents {
 		urls["coordinator"] = r.api.urls[0]
 	}
 	var saving errgroup.Group

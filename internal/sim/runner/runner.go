@@ -178,6 +178,9 @@ func (r *run) runScenario(ctx context.Context) error {
 		return err
 	}
 	defer traffic.Close()
+	if r.options.OnReady != nil {
+		r.options.OnReady()
+	}
 	if err := r.startClock(ctx); err != nil {
 		return err
 	}
