@@ -14,8 +14,8 @@
 //   - tail <= head <= tail + capacity in each subqueue. Only the server writes tail.
 //   - head advances only over whole records, so a crash publishes no partial record. In a named queue the server advances it.
 //   - A pass fixes the extent of the lane last and reads it first, so a start precedes the other records of its visit.
-//   - The server advances tail before it delivers a record. A crash of the agent loses at most that record, which the
-//     counts of its visit reveal. Redelivery was rejected: a repeated span could hide a dropped one in those counts.
+//   - The server advances tail before it delivers a span. A crash of the agent loses at most that span, which the counts of
+//     its visit reveal. A repeated span could hide a dropped one in those counts. Any other record is delivered first.
 //   - The server copies bytes out of the mapping before it validates them, and recovers from a memory fault.
 //   - A record that does not fit waits in a bounded backlog in the client's heap. If no open visit accounts for it,
 //     the client publishes its age, and it becomes a loss of unknown traces if it is dropped or its process exits.

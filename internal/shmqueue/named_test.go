@@ -195,3 +195,16 @@ func TestNamedClientSendsTriggerID(t *testing.T) {
 	require.Equal(t, model.TriggerRequest{RequestID: 7, ID: 9, TraceID: id, Name: "slow", Service: "s"}, <-received)
 	require.Equal(t, append(requestID, 8), client.ReadBytes(9))
 }
+
+// crashingSink panics at its first event.
+type crashingSink struct{ queuetest.Records }
+
+func (*crashingSink) AddEvent(*model.Event) { panic("crash") }
+
+func TestStartSurvivesACrashDuringItsDelivery(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host").Start()
+	queuetest.ConnectNamed(t, agent.Options.SocketPath).WriteFrame(0, encodeStart(1))
+	require.Panics(t, func() { agent.DrainTo(new(crashingSink)) })
+	agent.Stop()
+	require.Len(t, agent.Start().Drain().Events, 1)
+}

@@ -106,7 +106,9 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 	q, file, err := s.attachQueue(producer, request)
 	defer s.detachQueue(q, producer)
 	if err != nil {
-		s.options.OnLostProducer()
+		if !request.isNamed { // A plug-in that has records holds the waiting FIFO.
+			s.options.OnLostProducer()
+		}
 		s.refusalLog.Do(func() { s.options.Logger.Warn("producer has no queue", "service", request.service, "error", err) })
 		return
 	}

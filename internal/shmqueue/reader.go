@@ -27,7 +27,8 @@ var (
 )
 
 // Sink receives the records of the queues. A span is valid until Flush, a Source is immutable, and other arguments are
-// valid only during the call. Records of one trace and one process arrive in the order they were written, at most once.
+// valid only during the call. Records of one trace and one process arrive in the order they were written, except that a start may be
+// early. A span arrives at most once. After a crash, the last other record may arrive again.
 type Sink interface {
 	// IsFull precedes each chunk of records, and ends the Drain if it returns true.
 	IsFull() bool
@@ -277,13 +278,19 @@ func (d *drainer) drainChunk(q *queueReader, subqueueIndex int, head uint64, sin
 	for len(chunk) > 0 {
 		kind, recordBytes := parseRecordHeader(chunk)
 		subqueue.position += uint64(recordBytes)
-		subqueue.storeTail()
+		isRepeatable := kind == recordEvent || kind == recordLine || kind == recordDropped
+		if !isRepeatable {
+			subqueue.storeTail()
+		}
 		prefetchBytes := min(recordBytes, len(prefetchRange))
 		prefetch.LoadSlice(prefetchRange[:prefetchBytes])
 		prefetchRange = prefetchRange[prefetchBytes:]
 		if !d.deliverRecord(q, subqueue, kind, chunk[recordHeaderBytes:recordBytes], sink) {
 			d.invalidRecordCount.Add(1)
 			sink.RecordDrop(q.getMaxUnreadAge())
+		}
+		if isRepeatable {
+			subqueue.storeTail()
 		}
 		chunk = chunk[recordBytes:]
 	}

@@ -20,19 +20,19 @@ func findOpenTelemetryTool(t *testing.T, name string) string {
 	return testutil.RequireProgram(t, name, "run .ci/install-otel-tools")
 }
 
-// startCollector runs a Collector whose OTLP exporter has default settings, and returns its OTLP/gRPC address.
-func startCollector(t *testing.T, binary, destination string) string {
+// startCollector runs a Collector whose OTLP exporter has default settings, in which compression is gzip, and returns its OTLP/gRPC address.
+func startCollector(t *testing.T, binary, destination, compression string) string {
 	ports, release, err := localcluster.ReservePorts(1)
 	require.NoError(t, err)
 	t.Cleanup(release)
 	address, configPath := fmt.Sprint("127.0.0.1:", ports[0]), filepath.Join(t.TempDir(), "collector.yaml")
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, `
 receivers: {otlp: {protocols: {grpc: {endpoint: %q}}}}
-exporters: {otlp_grpc: {endpoint: %q, tls: {insecure: true}}}
+exporters: {otlp_grpc: {endpoint: %q, compression: %s, tls: {insecure: true}}}
 service:
   telemetry: {metrics: {level: none}}
   pipelines: {traces: {receivers: [otlp], exporters: [otlp_grpc]}}
-`, address, destination), 0o600))
+`, address, destination, compression), 0o600))
 	collector := exec.CommandContext(t.Context(), binary, "--config", configPath)
 	collector.Stderr = t.Output()
 	require.NoError(t, collector.Start())
@@ -58,7 +58,8 @@ func TestTelemetrygenAndCollector(t *testing.T) {
 	routes := map[string][]string{
 		"grpc":      {"--otlp-endpoint", agent.GRPCAddress},
 		"http":      {"--otlp-endpoint", agent.HTTPURL[len("http://"):], "--otlp-http"},
-		"collector": {"--otlp-endpoint", startCollector(t, collector, agent.GRPCAddress)},
+		"collector": {"--otlp-endpoint", startCollector(t, collector, agent.GRPCAddress, "gzip")},
+		"zstd":      {"--otlp-endpoint", startCollector(t, collector, agent.GRPCAddress, "zstd")},
 	}
 	for service, route := range routes {
 		arguments := []string{"traces", "--otlp-insecure", "--service", service, "--rate", "0",

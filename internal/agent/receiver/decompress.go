@@ -4,26 +4,26 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
 	// Estimates of the memory of a gzip decoder, and of a zstd decoder apart from its window.
 	gzipDecoderBytes  = 64 << 10
-	zstdDecoderBytes  = 1536 << 10
+	zstdDecoderBytes  = 1 << 20
 	decoderInputBytes = 16 << 10
 	// minGzipDecoderCount decoders are exempt from the budget.
 	minGzipDecoderCount = 8
-	// maxZstdWindowBytes is the limit of RFC 9659 for the content coding zstd.
-	maxZstdWindowBytes = 8 << 20
 	// minZstdWindowBytes lets one decoder serve all small requests.
 	minZstdWindowBytes = 1 << 20
 )
@@ -42,12 +42,18 @@ func (c compression) String() string { return [...]string{"identity", "gzip", "z
 // compressionsByName has the values of the headers Content-Encoding and grpc-encoding.
 var compressionsByName = map[string]compression{"": compressionNone, "identity": compressionNone, "gzip": compressionGzip, "zstd": compressionZstd}
 
-// decompressor streams the content of one request. Its decoders are created on first use.
+// zstdDecoder is pooled apart from its decompressor, so that a request that waits for its turn holds none.
+type zstdDecoder struct {
+	*zstd.Decoder
+	maxWindowBytes int
+}
+
+// decompressor streams the content of one request.
 type decompressor struct {
-	io.Reader       // One of the decoders.
-	gzipDecoder     gzip.Reader
-	zstdDecoder     *zstd.Decoder
-	zstdWindowBytes int // The limit of zstdDecoder.
+	io.Reader     // One of the decoders.
+	gzipDecoder   gzip.Reader
+	zstdDecoder   *zstdDecoder
+	admittedBytes int64 // Its share of decompressorPool.windowBytes.
 
 	input           *bufio.Reader
 	source          io.LimitedReader // It only counts: N starts at math.MaxInt64.
@@ -62,15 +68,24 @@ func (d *decompressor) estimateTotalBytes(readBytes int) int64 {
 
 // decompressorPool is safe for concurrent use.
 type decompressorPool struct {
-	memory      *requestMemory
-	free        [compressionZstd + 1]sync.Pool // Of *decompressor.
-	activeCount atomic.Int32
+	memory       *requestMemory
+	free         sync.Pool // Of *decompressor.
+	zstdDecoders sync.Pool // Of *zstdDecoder.
+	activeCount  atomic.Int32
+	// windowBytes admits zstd requests by their windows, so that those leave memory for the bodies.
+	windowBytes    *semaphore.Weighted
+	maxWindowBytes int64
+}
+
+func newDecompressorPool(memory *requestMemory, bufferBytes int64) *decompressorPool {
+	maxWindowBytes := int64(memlimit.GetWorkingBytes(bufferBytes) / 4)
+	return &decompressorPool{memory: memory, windowBytes: semaphore.NewWeighted(maxWindowBytes), maxWindowBytes: maxWindowBytes}
 }
 
 // openContent reads the header of a compressed body. The caller calls release after its last read, also after an error.
 func (pool *decompressorPool) openContent(ctx context.Context, sent payload) (content *decompressor, release func(), err error) {
 	activeCount := pool.activeCount.Add(1)
-	content, _ = pool.free[sent.compression].Get().(*decompressor)
+	content, _ = pool.free.Get().(*decompressor)
 	if content == nil {
 		if activeCount > minGzipDecoderCount && !pool.memory.budget.CanAllocateForClient(gzipDecoderBytes) {
 			return nil, func() { pool.activeCount.Add(-1) }, errBusy
@@ -86,37 +101,76 @@ func (pool *decompressorPool) openContent(ctx context.Context, sent payload) (co
 		err = pool.resetZstdDecoder(ctx, content)
 	}
 	return content, func() {
-		content.source.R = nil
-		pool.free[sent.compression].Put(content)
+		if content.zstdDecoder != nil {
+			pool.zstdDecoders.Put(content.zstdDecoder)
+		}
+		pool.windowBytes.Release(content.admittedBytes)
+		content.Reader, content.zstdDecoder, content.source.R, content.admittedBytes = nil, nil, nil, 0
+		pool.free.Put(content)
 		pool.activeCount.Add(-1)
 	}, err
 }
 
-// resetZstdDecoder gives content a decoder for the window of the first frame.
-func (pool *decompressorPool) resetZstdDecoder(ctx context.Context, content *decompressor) (err error) {
-	prefix, readErr := content.input.Peek(zstd.HeaderMaxSize)
+// limitZstdWindow returns the window of the frame that starts with prefix. A streaming encoder declares megabytes however little it
+// writes, but no match reaches before the start of the content. So a window above maxContentBytes is lowered in place.
+func limitZstdWindow(prefix []byte, maxContentBytes int) (windowBytes uint64, err error) {
 	var header zstd.Header
-	if err := header.Decode(prefix); err != nil {
+	if err := header.Decode(prefix); err != nil || header.SingleSegment || header.Skippable {
+		return header.FrameContentSize, err
+	}
+	const descriptorOffset = 5 // RFC 8878, section 3.1.1.1.2.
+	getWindowBytes := func(descriptor byte) uint64 { return (8 + uint64(descriptor&7)) << (7 + descriptor>>3) }
+	for prefix[descriptorOffset] > 0 && getWindowBytes(prefix[descriptorOffset]-1) >= uint64(maxContentBytes) {
+		prefix[descriptorOffset]--
+	}
+	return getWindowBytes(prefix[descriptorOffset]), nil
+}
+
+// resetZstdDecoder gives content a decoder for the window of the first frame.
+func (pool *decompressorPool) resetZstdDecoder(ctx context.Context, content *decompressor) error {
+	prefix, readErr := content.input.Peek(zstd.HeaderMaxSize)
+	requiredBytes, err := limitZstdWindow(prefix, pool.memory.maxRequestBytes)
+	if err != nil {
 		return errors.Join(err, readErr)
 	}
-	requiredBytes := header.WindowSize
-	if header.SingleSegment {
-		requiredBytes = header.FrameContentSize
+	if requiredBytes > 2*uint64(pool.memory.maxRequestBytes) { // A single segment, whose window is its content.
+		return pool.memory.newTooLargeError()
 	}
-	if requiredBytes > maxZstdWindowBytes {
-		return fmt.Errorf("%w: its window has %d bytes, expected at most %d", errTooLarge, requiredBytes, maxZstdWindowBytes)
+	windowBytes := max(int(requiredBytes), minZstdWindowBytes)
+	if !pool.admitWindow(ctx, content, windowBytes) {
+		return errBusy
 	}
-	if windowBytes := 1 << bits.Len64(max(requiredBytes, minZstdWindowBytes)-1); windowBytes > content.zstdWindowBytes {
-		content.zstdDecoder, content.zstdWindowBytes = nil, 0
-		if !pool.memory.waitForHeap(ctx, windowBytes+zstdDecoderBytes) {
-			return errBusy
-		}
+	if content.zstdDecoder == nil {
 		// With a concurrency of 1 the decoder has no goroutine, so it needs no Close.
-		if content.zstdDecoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxWindow(uint64(windowBytes))); err != nil {
+		decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxWindow(uint64(windowBytes)))
+		if err != nil {
 			return err
 		}
-		content.zstdWindowBytes = windowBytes
+		content.zstdDecoder = &zstdDecoder{decoder, windowBytes}
 	}
 	content.Reader = content.zstdDecoder
 	return content.zstdDecoder.Reset(content.input)
+}
+
+// admitWindow waits up to admissionTimeout for the request's turn, and for an idle decoder or the memory of a new one.
+func (pool *decompressorPool) admitWindow(ctx context.Context, content *decompressor, windowBytes int) bool {
+	defer pool.memory.backlog.startWait(ctx)()
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	defer pollUntilStopped(ctx, pool.memory.reclaimMemory)()
+	weight := min(int64(windowBytes), pool.maxWindowBytes)
+	if pool.windowBytes.Acquire(ctx, weight) != nil {
+		return false
+	}
+	content.admittedBytes = weight
+	if idle, _ := pool.zstdDecoders.Get().(*zstdDecoder); idle != nil && idle.maxWindowBytes >= windowBytes {
+		content.zstdDecoder = idle
+		return true
+	}
+	for !pool.memory.budget.CanAllocate(windowBytes + zstdDecoderBytes) {
+		if !wait.Sleep(ctx, stallPollInterval) {
+			return false
+		}
+	}
+	return true
 }

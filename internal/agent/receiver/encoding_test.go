@@ -47,6 +47,18 @@ func TestZstdExportIsStored(t *testing.T) {
 	}
 }
 
+func TestZstdWindowAboveTheRequestLimitIsLowered(t *testing.T) {
+	half, sink := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 4000)...), new(recordingSink)
+	body := compressWithZstd(t, bytes.Repeat(half, 2), zstd.WithWindowSize(128<<20))
+	post := httptest.NewRequest(http.MethodPost, exportPath, bytes.NewReader(body))
+	post.Header = http.Header{"Content-Type": {contentTypeProtobuf}, "Content-Encoding": {"zstd"}}
+	newSmallReceiver(sink).ServeHTTP(httptest.NewRecorder(), post)
+	require.Equal(t, effects{SpanCount: 8000}, sink.effects)
+	windowBytes, err := limitZstdWindow(body, 4_200_000)
+	require.NoError(t, err)
+	require.EqualValues(t, 4608<<10, windowBytes)
+}
+
 func TestUnreadableExportIsALossAndAStrayRequestIsNot(t *testing.T) {
 	request := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 1000)...)
 	for name, test := range map[string]struct {
@@ -60,7 +72,7 @@ func TestUnreadableExportIsALossAndAStrayRequestIsNot(t *testing.T) {
 		"gzip with no header":    {exportPath, contentTypeProtobuf, "", compressBody(request), 400, true},
 		"zstd with no header":    {exportPath, contentTypeJSON, "", compressWithZstd(t, []byte(jsonRequest)), 400, true},
 		"header with no zstd":    {exportPath, contentTypeProtobuf, "zstd", request, 400, true},
-		"zstd window too large":  {exportPath, contentTypeProtobuf, "zstd", compressWithZstd(t, request, zstd.WithWindowSize(16<<20)), 413, true},
+		"zstd segment too large": {exportPath, contentTypeProtobuf, "zstd", []byte("\x28\xb5\x2f\xfd\xa0\x00\x00\x00\x40"), 413, true},
 		"JSON declared protobuf": {exportPath, contentTypeProtobuf, "", []byte(jsonRequest), 400, true},
 		"protobuf declared JSON": {exportPath, contentTypeJSON, "", request, 400, true},
 		"wrong path":             {"/", contentTypeProtobuf, "", request, 404, true},

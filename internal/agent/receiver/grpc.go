@@ -217,5 +217,5 @@ func (zstdCompressor) Compress(destination io.Writer) (io.WriteCloser, error) {
 }
 
 func (zstdCompressor) Decompress(source io.Reader) (io.Reader, error) {
-	return zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
+	return zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(MaxRequestBytes))
 }

@@ -80,7 +80,7 @@ type Receiver struct {
 	rejectedSpans    prometheus.Counter
 	memory           *requestMemory
 	maxJSONSpanBytes int // It allows for the expansion of base64.
-	decompressors    decompressorPool
+	decompressors    *decompressorPool
 	searchSlots      *semaphore.Weighted
 	searchTimeout    time.Duration
 
@@ -105,7 +105,7 @@ func New(sink Sink, getKey func() *breadcrumb.Key, bufferBytes int64, budget *me
 			Name: "retrace_agent_otlp_rejected_spans_total", Help: "Malformed spans in OTLP requests.",
 		}),
 		memory:           memory,
-		decompressors:    decompressorPool{memory: memory},
+		decompressors:    newDecompressorPool(memory, bufferBytes),
 		maxJSONSpanBytes: memlimit.GetMaxSpanBytes(bufferBytes) * 3 / 2,
 		searchSlots:      semaphore.NewWeighted(maxSearchCount),
 		searchTimeout:    searchTimeout,

@@ -114,17 +114,3 @@ func pollUntilStopped(ctx context.Context, action func()) (stop func()) {
 	}()
 	return stop
 }
-
-// waitForHeap reports whether the caller may allocate byteCount bytes, for which it waits up to admissionTimeout.
-func (m *requestMemory) waitForHeap(ctx context.Context, byteCount int) bool {
-	defer m.backlog.startWait(ctx)()
-	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
-	defer cancel()
-	for !m.budget.CanAllocate(byteCount) {
-		m.reclaimMemory()
-		if !wait.Sleep(ctx, stallPollInterval) {
-			return false
-		}
-	}
-	return true
-}
