@@ -178,6 +178,7 @@ func (a *Agent) openBuffer() (err error) {
 		SpillDirectory: filepath.Join(a.config.DataDirectory, "spill"), SpillBytes: a.config.SpillBytes, Logger: a.logger,
 		PrepareToCopy: a.budget.PrepareToCopy,
 		CanRedact:     func() bool { return p.hasClusterSettings && a.settings.redactionErr == nil },
+		GetInputLag:   func() time.Duration { return time.Duration(p.inputLag.Load()) },
 		KeepsSpans:    func() bool { return p.redactor.KeepsSpans() },
 		Redact:        func(source *otlp.Source, span []byte) (*otlp.Source, []byte) { return p.redactor.Redact(source, span) },
 	}

@@ -61,6 +61,7 @@ func (a *Agent) StartDrain() <-chan struct{} {
 	a.logger.Info("draining; a second signal stops the agent at once", "timeout", drainTimeout, "delivery_timeout", deliveryTimeout)
 	drained := make(chan struct{})
 	a.goroutines.Go(func() {
+		a.runAsOwner(func() { a.pipeline.runLocked(a.pipeline.StartDrain) })
 		err := waitUntilQuiet(a.closing, a.getDrainState)
 		a.handoverMutex.Lock()
 		defer a.handoverMutex.Unlock()

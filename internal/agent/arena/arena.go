@@ -46,6 +46,8 @@ type Priority uint8
 const (
 	// MemoryOnly never uses the spill file.
 	MemoryOnly Priority = iota
+	// Cold prefers the spill file to all but a quarter of the memory. It is for a string that will not be read soon.
+	Cold
 	// Bulk prefers the spill file to the last quarter of the memory. It is for a string that PrepareRead precedes.
 	Bulk
 	// Normal prefers the spill file to the last eighth of the memory, which MemoryOnly writes depend on.
@@ -94,10 +96,19 @@ func (a *Arena) Recover(fileBytes int) error {
 
 // getReserveCount returns the number of free units of memory below which a write prefers the spill file.
 func (a *Arena) getReserveCount(priority Priority) int {
-	if priority == Bulk {
+	switch priority {
+	case Cold:
+		return a.memory.getUnitCount() * 3 / 4
+	case Bulk:
 		return a.memory.getUnitCount() / 4
+	default:
+		return a.memory.getUnitCount() / 8
 	}
-	return a.memory.getUnitCount() / 8
+}
+
+// PrefersSpill reports whether a write with this priority would now use the spill file, if the disk keeps up.
+func (a *Arena) PrefersSpill(priority Priority) bool {
+	return a.memory.getFreeCount() < a.getReserveCount(priority) && a.spill.hasCapacity(1)
 }
 
 // Write stores a copy of data, which must not be empty. It returns zero if there is no space. It waits for the disk only
@@ -153,6 +164,9 @@ func countUnits(contentBytes int) int {
 func (h *extentHeader) computeChecksum(reference Reference, content []byte) uint32 {
 	return checksum.Hash(uint32(reference)*31+uint32(h.next), content)
 }
+
+// IsSpilled reports whether the string is in the spill file.
+func (reference Reference) IsSpilled() bool { return reference&spillBit != 0 }
 
 func (reference Reference) getUnit() int { return int(reference&^(spillBit|linkedBit)) - 1 }
 
@@ -224,14 +238,6 @@ func (a *Arena) appendString(dst []byte, reference Reference, verifiesMemory boo
 	return dst, nil
 }
 
-// ReadPrefix fills prefix, of at most 52 bytes, with the start of a stored string.
-func (a *Arena) ReadPrefix(prefix []byte, reference Reference) {
-	for reference != 0 && len(prefix) > 0 {
-		header, head := a.readHead(reference)
-		prefix, reference = prefix[copy(prefix, head[:min(int(header.contentBytes), len(prefix))]):], header.next
-	}
-}
-
 // Prefetch loads the start of a string into the CPU cache, unless it is spilled.
 func (a *Arena) Prefetch(reference Reference) {
 	if reference != 0 && reference&spillBit == 0 {
@@ -279,6 +285,20 @@ func (a *Arena) Claim(reference Reference) error {
 			return fmt.Errorf("extent %#x overlaps another string", reference)
 		}
 		reference = header.next
+	}
+	return nil
+}
+
+// ClaimUnread is Claim without the verification, for a spilled string of one extent. A read still verifies it.
+func (a *Arena) ClaimUnread(reference Reference, contentBytes int) error {
+	if !reference.IsSpilled() || reference&linkedBit != 0 {
+		return a.Claim(reference)
+	}
+	if reference.getUnit() < 0 || reference.getUnit()+countUnits(contentBytes) > a.spill.getUnitCount() {
+		return fmt.Errorf("claim extent %#x: %w", reference, ErrSpillDamaged)
+	}
+	if !a.spill.claimRun(reference.getUnit(), countUnits(contentBytes)) {
+		return fmt.Errorf("extent %#x overlaps another string", reference)
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ const (
 	wordsPerChunk = 1024
 	// maxExpandedChunkCount chunks take 2 MiB, and describe 1 GiB of the spill file.
 	maxExpandedChunkCount = 256
+	// minFreeWordShare bounds the mean length of a search for a free word.
+	minFreeWordShare = 16
 	// writeAheadBytes is how far past the cursor memory is prefetched.
 	writeAheadBytes = 2048
 )
@@ -29,6 +31,7 @@ type region struct {
 	scratch         []byte
 	wordCount       int
 	usedCount       int
+	usedWordCount   int // Of words with a used unit.
 	cursor          int // The unit at which the next search starts.
 }
 
@@ -94,6 +97,20 @@ func (r *region) allocateRun(maxCount int) (first, count int) {
 	return first, count
 }
 
+// skipToFreeWord moves the cursor to the next word that is wholly free, unless those are rare or the current run continues.
+func (r *region) skipToFreeWord() {
+	isRunOpen := r.cursor < r.getUnitCount() && *r.getWord(uint(r.cursor))>>(r.cursor%unitsPerWord) == 0
+	if isRunOpen || r.wordCount-r.usedWordCount <= r.wordCount/minFreeWordShare {
+		return
+	}
+	for word := r.cursor / unitsPerWord; ; word++ {
+		r.cursor = word % r.wordCount * unitsPerWord
+		if *r.getWord(uint(r.cursor)) == 0 {
+			return
+		}
+	}
+}
+
 // markFreeRun marks up to maxCount consecutive free units as used, starting at first, and returns their number.
 func (r *region) markFreeRun(first, maxCount int) int {
 	unit, end := uint(first), uint(min(first+maxCount, r.getUnitCount()))
@@ -102,6 +119,9 @@ func (r *region) markFreeRun(first, maxCount int) int {
 		count := min(uint(bits.TrailingZeros64(*word>>shift)), unitsPerWord-shift, end-unit)
 		if count == 0 {
 			break
+		}
+		if *word == 0 {
+			r.usedWordCount++
 		}
 		*word |= (1<<count - 1) << shift
 		unit += count
@@ -115,7 +135,12 @@ func (r *region) claimRun(first, count int) bool { return r.markFreeRun(first, c
 
 func (r *region) freeRun(first, count int) {
 	for unit, end := uint(first), uint(first+count); unit < end; unit += unitsPerWord - unit%unitsPerWord {
-		*r.getWord(unit) &^= (1<<(end-unit) - 1) << (unit % unitsPerWord)
+		word := r.getWord(unit)
+		wasUsed := *word != 0
+		*word &^= (1<<(end-unit) - 1) << (unit % unitsPerWord)
+		if wasUsed && *word == 0 {
+			r.usedWordCount--
+		}
 	}
 	r.usedCount -= count
 }

@@ -11,7 +11,7 @@ import (
 const (
 	spillGrowthUnits = 4096
 	// A short read copies minReadBytes, which covers a typical extent with its header.
-	minReadBytes = 512
+	minReadBytes = 2048
 	// readAheadBytes is what a read in the background brings into the page cache.
 	readAheadBytes = 1 << 20
 	// A write to the page cache ends within fastOperationDuration.
@@ -106,14 +106,16 @@ func (s *spillFile) hasCapacity(unitCount int) bool {
 }
 
 // allocateExtent allocates 1 to maxCount units and returns their memory in the log, or nil if the disk has failed or
-// stalled. It first extends the region until a quarter is free besides, which keeps runs long and searches short.
+// stalled. A word of the bitmap is one page of the file. It reuses only pages that are wholly free, and first extends the region
+// until a quarter of them are, so that writes are long and need no read. Only a file at its limit has its gaps filled.
 func (s *spillFile) allocateExtent(maxCount int) (unit int, extent []byte) {
 	if s.getOpenBatch().getFreeCount() == 0 && !s.closeBatch(maxOperationWait-time.Since(s.startedAt)) {
 		return 0, nil
 	}
-	for s.getFreeCount() < maxCount+s.getUnitCount()/4 && (s.getUnitCount()+spillGrowthUnits)*unitBytes <= s.maxBytes {
+	for (s.wordCount-s.usedWordCount)*unitsPerWord < maxCount+s.getUnitCount()/4 && (s.getUnitCount()+spillGrowthUnits)*unitBytes <= s.maxBytes {
 		s.addUnits(spillGrowthUnits)
 	}
+	s.skipToFreeWord()
 	unit, count := s.allocateRun(min(maxCount, s.getOpenBatch().getFreeCount()))
 	s.headUnit = 0
 	return unit, s.getOpenBatch().appendExtent(unit, count)

@@ -1,6 +1,9 @@
 package buffer
 
-import "github.com/dalmora-pay/retrace/internal/agent/fingerprint"
+import (
+	"github.com/dalmora-pay/retrace/internal/agent/fingerprint"
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+)
 
 // The range of Options.SizeBytes.
 const (
@@ -19,9 +22,15 @@ func getArenaBudget(sizeBytes int64) int {
 	return int(min(sizeBytes*12/100, 6_000_000+sizeBytes*3/100))
 }
 
-// getMaxPinCount limits the number of pins, each of which takes about 36 bytes of Go heap: 200,000 for 32 MB,
+// getMaxPinCount limits the number of pins, each of which takes about 44 bytes of Go heap: 200,000 for 32 MB,
 // 250,000 for 64 MB and about 690,000 for 1 GB. The pins of an OTLP storm last 7 s each.
 func getMaxPinCount(sizeBytes int64) int { return int(min(sizeBytes/160, 220_000+sizeBytes/2125)) }
+
+// getExtraRootBytes returns the memory that raises that limit above 144 MB, to 2,000,000 pins for 1 GB. Two minutes of all
+// visits of a host at 50 MB/s then make a pressure of 0.36, and take half of the heap.
+func getExtraRootBytes(sizeBytes int64) int {
+	return max(int(sizeBytes/500)-getMaxPinCount(sizeBytes), 0) * 4 &^ (mapped.Alignment - 1)
+}
 
 // getOverwrittenSetBytes returns the memory of the set of overwritten traces, without its extension: 10% of up to 64 MB, and
 // 27 MB of 1 GB. The set takes 9.1 bytes for each trace.

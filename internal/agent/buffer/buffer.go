@@ -47,7 +47,9 @@ type Options struct {
 	CanRedact func() bool
 	// PrepareToCopy, if not nil, is called before a pin copies that many bytes to the heap.
 	PrepareToCopy func(byteCount int)
-	Logger        *slog.Logger
+	// GetInputLag, if not nil, returns the age of the oldest input that waits for the agent.
+	GetInputLag func() time.Duration
+	Logger      *slog.Logger
 }
 
 // Buffer holds the spans, summaries and pins of one host.
@@ -218,6 +220,12 @@ func (b *Buffer) FlushReports(send func(*model.Report)) {
 
 // SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
 func (b *Buffer) SetIndexedAttributes(keys []string) { b.pins.SetIndexedAttributes(keys) }
+
+// StartDrain makes waiting pins ask their leaders to collect them.
+func (b *Buffer) StartDrain() { b.pins.StartDrain() }
+
+// GetWaitingPinCount returns the number of pins whose trigger is deferred.
+func (b *Buffer) GetWaitingPinCount() int { return b.pins.GetWaitingCount() }
 
 // GetUnansweredCount returns the number of traces, besides the pins that GetStatus counts, that a leader may still need.
 func (b *Buffer) GetUnansweredCount() int {

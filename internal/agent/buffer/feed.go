@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -108,7 +109,7 @@ func (b *Buffer) HandleBatch(batch *model.FeedBatch, send func(*model.Report), g
 	}
 	b.feed.share.addKeys(b.clock.Now, batch.CountKeys())
 	b.prepareFilter()
-	for class := range model.KeyClassCount {
+	for _, class := range [model.KeyClassCount]model.KeyClass{model.KeyDeferred, model.KeyReport, model.KeyRenewal} { // A grant follows its deferral.
 		b.findMatches(class, batch.Keys[class])
 		b.pinMatches(class, b.getSectionHeader, send)
 	}
@@ -129,7 +130,7 @@ func (b *Buffer) findMatches(class model.KeyClass, keys []model.FeedKey) {
 		candidates := b.feed.candidates[:0]
 		for len(keys) > 0 && len(candidates) < keyBatchSize/2 {
 			count := min(len(keys), keyBatchSize)
-			candidates = b.watchKeys(candidates, keys[:count])
+			candidates = b.watchKeys(candidates, class, keys[:count])
 			keys = keys[count:]
 		}
 		for chunk := range slices.Chunk(candidates, keyBatchSize) {
@@ -173,7 +174,7 @@ func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 	state := &b.feed
 	ack.Matches = slices.DeleteFunc(b.pins.AppendArrivals(ack.Matches[:0], int(ack.Shard)), func(id model.TraceID) bool {
 		isTriggered := state.keyCache.ContainsKey(id.FeedKey())
-		if isTriggered {
+		if isTriggered && (!b.IsDeferred(id) || !b.pins.PinWaiting(id)) {
 			state.matches = append(state.matches, id)
 		}
 		return isTriggered
@@ -209,12 +210,18 @@ func (b *Buffer) updateCoverage() coverageVersion {
 	if b.pins.TakeReplayRequest() {
 		b.rewindFeed()
 	}
-	b.triggers.Expire(now, b.exportWait+model.MinWatchDuration, model.WatchDuration)
+	b.expireTriggers()
 	if forgottenAt := b.overwritten.GetForgottenTime(); forgottenAt > state.historyStart {
 		state.historyStart = forgottenAt.Add(forgottenAt.GetAge(now) / historyMarginDivisor)
 	}
 	b.recordRetries()
 	return coverageVersion{b.header.losses.GetVersion(), state.historyStart, b.getExportWait(), b.mayReceiveOTLP(), b.ring.GetEvictionTime() != 0}
+}
+
+// expireTriggers keeps each key for the export wait, model.MinWatchDuration and the age of the input that has not been read.
+func (b *Buffer) expireTriggers() {
+	backlog := max(b.getRetryDelay(), b.header.exportDelay, b.options.GetInputLag())
+	b.triggers.Expire(b.clock.Now, b.exportWait+model.MinWatchDuration+backlog, model.WatchDuration)
 }
 
 // getWatermark returns a Backlog that has only the retry delay.
@@ -275,7 +282,18 @@ func newKeyCache(sizeBytes int64) *fingerprint.KeyCache {
 
 func (b *Buffer) prepareFilter() {
 	if cache := b.feed.keyCache; cache.NeedsRebuild() {
-		cache.RebuildFilter(b.overwritten, b.ring.IterateTraces)
+		cache.RebuildFilter(b.overwritten, b.iterateHeldTraces)
+	}
+}
+
+// iterateHeldTraces yields each trace of the ring and of a waiting pin at least once.
+func (b *Buffer) iterateHeldTraces(yield func(model.TraceID) bool) {
+	for _, traces := range []iter.Seq[model.TraceID]{b.ring.IterateTraces, b.pins.IterateWaiting} {
+		for id := range traces {
+			if !yield(id) {
+				return
+			}
+		}
 	}
 }
 
@@ -287,13 +305,16 @@ func (b *Buffer) setFingerprints(keys []model.FeedKey) {
 }
 
 // watchKeys watches up to keyBatchSize keys, and appends those of traces that the host may have had to candidates.
-func (b *Buffer) watchKeys(candidates, keys []model.FeedKey) []model.FeedKey {
+func (b *Buffer) watchKeys(candidates []model.FeedKey, class model.KeyClass, keys []model.FeedKey) []model.FeedKey {
 	b.setFingerprints(keys)
 	b.triggers.Prefetch(b.fingerprints)
 	b.feed.keyCache.Prefetch(b.fingerprints)
 	b.triggers.Add(keys)
 	start := len(candidates)
 	candidates = append(candidates, keys...)
+	if class == model.KeyDeferred {
+		return candidates[:start+len(b.feed.keyCache.AddDeferredKeys(candidates[start:]))]
+	}
 	return candidates[:start+len(b.feed.keyCache.AddKeys(candidates[start:]))]
 }
 
@@ -302,6 +323,11 @@ func (b *Buffer) matchKeys(class model.KeyClass, keys []model.FeedKey) {
 	b.setFingerprints(keys)
 	b.ring.PrefetchBuckets(b.fingerprints)
 	b.overwritten.Prefetch(b.fingerprints...)
+	mayGrant := class != model.KeyDeferred && b.pins.GetWaitingCount() > 0
+	if mayGrant {
+		b.pins.PrefetchBuckets(b.fingerprints)
+		b.pins.PrefetchSlots(b.fingerprints)
+	}
 	matches := b.feed.matches
 	liveCandidates, start := b.ring.FilterFingerprints(b.fingerprints), len(matches)
 	b.fingerprints = b.fingerprints[:0]
@@ -312,6 +338,9 @@ func (b *Buffer) matchKeys(class model.KeyClass, keys []model.FeedKey) {
 	overwrittenCandidates := b.overwritten.FilterKeys(keys)
 	for ; liveCandidates != 0; liveCandidates &= liveCandidates - 1 {
 		matches = b.ring.AppendMatches(matches, keys[bits.TrailingZeros64(liveCandidates)])
+	}
+	if mayGrant {
+		matches = b.appendWaitingMatches(matches, start, keys)
 	}
 	for ; overwrittenCandidates != 0; overwrittenCandidates &= overwrittenCandidates - 1 {
 		key := keys[bits.TrailingZeros64(overwrittenCandidates)]
@@ -331,6 +360,16 @@ func (b *Buffer) matchKeys(class model.KeyClass, keys []model.FeedKey) {
 		}
 	}
 	b.feed.matches = matches
+}
+
+// appendWaitingMatches appends the waiting pins of keys that matches[start:] lacks.
+func (b *Buffer) appendWaitingMatches(matches []model.TraceID, start int, keys []model.FeedKey) []model.TraceID {
+	ringEnd := len(matches)
+	for _, key := range keys {
+		matches = b.pins.AppendWaiting(matches, key)
+	}
+	added := slices.DeleteFunc(matches[ringEnd:], func(id model.TraceID) bool { return slices.Contains(matches[start:ringEnd], id) })
+	return matches[:ringEnd+len(added)]
 }
 
 // isStoredRemainder reports whether the ring has evicted only the start of a trace's summary, and a final release has covered it all.
@@ -354,6 +393,10 @@ func (b *Buffer) pinMatches(class model.KeyClass, getHeader func(shard int) mode
 			case model.KeyRenewal:
 				header.From = header.To // The section may be merged with one that has new keys.
 			case model.KeyDeferred:
+				// A stored trace has nothing to pin, and reports its next record by itself.
+				if b.ring.GetWatch(id) == ring.WatchStored || b.pins.PinWaiting(id) {
+					continue
+				}
 				credit = 0
 			}
 			if b.ring.GetWatch(id) == ring.WatchStored {
@@ -378,6 +421,9 @@ func (b *Buffer) MayBeTriggered(id model.TraceID) bool { return b.triggers.MayCo
 func (b *Buffer) HasRecentKey(id model.TraceID) bool {
 	return b.feed.keyCache.ContainsKey(id.FeedKey()) || b.triggers.HasReliableMatch(id.FeedKey())
 }
+
+// IsDeferred implements pin.InputInfo.
+func (b *Buffer) IsDeferred(id model.TraceID) bool { return b.feed.keyCache.IsDeferred(id.FeedKey()) }
 
 // watchNewTrace follows the first record of a summary.
 func (b *Buffer) watchNewTrace(id model.TraceID) {

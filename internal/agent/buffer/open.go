@@ -85,6 +85,9 @@ func Open(options Options) (*Buffer, error) {
 	if options.PrepareToCopy == nil {
 		options.PrepareToCopy = func(int) {}
 	}
+	if options.GetInputLag == nil {
+		options.GetInputLag = func() time.Duration { return 0 }
+	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -178,11 +181,16 @@ func (b *Buffer) assembleParts() {
 	arrivals := mapped.Cut[model.TraceID](&memory, getMaxArrivalCount(b.options.SizeBytes))
 	b.overwritten = fingerprint.NewOverwrittenSet(mapped.Cut[byte](&memory, getOverwrittenSetBytes(b.options.SizeBytes)), b.getExtensionMemory())
 	b.triggers = fingerprint.NewTriggerSet(memory)
+	memory = b.getExtraRootMemory()
+	var extraRoots []uint32
+	if len(memory) > 0 {
+		extraRoots = mapped.Cut[uint32](&memory, len(memory)/4)
+	}
 	b.pins = pin.NewTable(pin.Options{
 		Ring: b.ring, Arena: b.arena, Clock: &b.clock, Roots: roots, LastPinID: &b.header.lastPinID, Redact: b.options.Redact,
 		PrepareToCopy: b.options.PrepareToCopy, Stalls: &b.header.stalls, Arrivals: arrivals, Input: b,
 		OverflowRoot: &b.header.overflowRoot, NeedsRingScan: &b.header.needsRingScan, Logger: b.options.Logger, CanRedact: b.options.CanRedact,
-		KeepsSpans: b.options.KeepsSpans,
+		KeepsSpans: b.options.KeepsSpans, ExtraRoots: extraRoots,
 	})
 }
 
@@ -193,6 +201,12 @@ func (b *Buffer) getExtensionMemory() []byte {
 	return b.file.Data[end-getOverwrittenExtensionBytes(b.options.SizeBytes) : end]
 }
 
+// getExtraRootMemory returns the further roots of pins, which precede that extension. Before format version 3 it belongs to the ring.
+func (b *Buffer) getExtraRootMemory() []byte {
+	end := (len(b.file.Data) - len(b.getTrailerMemory()) - len(b.getExtensionMemory())) &^ (mapped.Alignment - 1)
+	return b.file.Data[end-getExtraRootBytes(b.options.SizeBytes) : end]
+}
+
 // getTrailerMemory returns the end of the file, from the trailer on. In format version 1 it belongs to the ring.
 func (b *Buffer) getTrailerMemory() []byte {
 	size := b.options.SizeBytes
@@ -201,10 +215,10 @@ func (b *Buffer) getTrailerMemory() []byte {
 	return b.file.Data[(len(b.file.Data)-reservedBytes)&^(mapped.Alignment-1):]
 }
 
-// attachTrailer takes the extension and the trailer's memory from the ring, and initializes what a new file or an earlier
+// attachTrailer takes the extra roots, the extension and the trailer's memory from the ring, and initializes what a new file or an earlier
 // format version lacks. Version 2 has only the keys of its overwritten traces, so its history starts again.
 func (b *Buffer) attachTrailer() {
-	b.ring.ReserveTail(len(b.getExtensionMemory())+len(b.getTrailerMemory()), b.overwritten)
+	b.ring.ReserveTail(cap(b.getExtraRootMemory()), b.overwritten) // Up to the end of the file.
 	if b.header.version < 2 {
 		clear(b.getTrailerMemory())
 		kinds, lastRecordAt := b.ring.DescribeInput()
@@ -213,6 +227,7 @@ func (b *Buffer) attachTrailer() {
 		b.trailer.input.lastUnlinkedVisitAt = lastRecordAt // Version 1 did not record it.
 	}
 	if b.header.version < 3 {
+		clear(b.getExtraRootMemory())
 		b.overwritten.Initialize(b.ring.GetEvictionTime())
 		mapped.Commit(&b.header.version, formatVersion)
 	}

@@ -18,8 +18,10 @@ const (
 	filterBitsPerNewTrace = 16
 
 	// The upper bits of a key select its queue, and the others are its entry. A lookup scans about 1 KiB.
-	entryBits  = 28
-	queueCount = 1 << (8*model.FeedKeyBytes - entryBits)
+	entryBits = 28
+	// deferredBit marks the entry of a key with the class model.KeyDeferred.
+	deferredBit = 1 << (entryBits + 1)
+	queueCount  = 1 << (8*model.FeedKeyBytes - entryBits)
 )
 
 // KeyCache has two structures that precede the sets:
@@ -116,13 +118,22 @@ func encodeEntry(key model.FeedKey) uint32 { return uint32(key)&(1<<entryBits-1)
 
 // AddKeys adds keys of the feed. It overwrites keys with those that pass the filter, and returns them.
 func (c *KeyCache) AddKeys(keys []model.FeedKey) (candidates []model.FeedKey) {
+	return c.addKeys(keys, 0)
+}
+
+// AddDeferredKeys is AddKeys for the class model.KeyDeferred.
+func (c *KeyCache) AddDeferredKeys(keys []model.FeedKey) (candidates []model.FeedKey) {
+	return c.addKeys(keys, deferredBit)
+}
+
+func (c *KeyCache) addKeys(keys []model.FeedKey, classBit uint32) (candidates []model.FeedKey) {
 	for _, key := range keys {
 		queue := int(key >> entryBits)
 		index := int(c.nextIndexes[queue])
 		if index >= c.queueLength {
 			index = 0
 		}
-		c.entries[queue*c.queueLength+index] = encodeEntry(key)
+		c.entries[queue*c.queueLength+index] = encodeEntry(key) | classBit
 		c.nextIndexes[queue] = uint16(index + 1)
 	}
 	if len(c.filter) == 0 {
@@ -136,7 +147,17 @@ func (c *KeyCache) AddKeys(keys []model.FeedKey) (candidates []model.FeedKey) {
 	return keys[:count]
 }
 
-// ContainsKey reports whether AddKeys was given key and later keys have not displaced it.
+func (c *KeyCache) getQueue(key model.FeedKey) []uint32 {
+	return c.entries[int(key>>entryBits)*c.queueLength:][:c.queueLength]
+}
+
+// ContainsKey reports whether the cache was given key, of any class, and later keys have not displaced it.
 func (c *KeyCache) ContainsKey(key model.FeedKey) bool {
-	return slices.Contains(c.entries[int(key>>entryBits)*c.queueLength:][:c.queueLength], encodeEntry(key))
+	expected := encodeEntry(key)
+	return slices.ContainsFunc(c.getQueue(key), func(entry uint32) bool { return entry&^deferredBit == expected })
+}
+
+// IsDeferred reports whether the cache has key only from AddDeferredKeys.
+func (c *KeyCache) IsDeferred(key model.FeedKey) bool {
+	return !slices.Contains(c.getQueue(key), encodeEntry(key)) && c.ContainsKey(key)
 }

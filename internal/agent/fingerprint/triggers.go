@@ -108,6 +108,10 @@ func (s *TriggerSet) Expire(now summary.Time, minRetention, maxRetention time.Du
 	if header.insertionCount == 0 || startedAt.GetAge(now) <= retention/(generationCount-1) {
 		return
 	}
+	// minRetention may have grown since the older generations began.
+	if oldestEnd := summary.Time(header.startTimes[(header.generation+2)%generationCount]); oldestEnd.GetAge(now) <= minRetention {
+		return
+	}
 	next := (header.generation + 1) % generationCount
 	mapped.Commit(&header.startTimes[next], uint64(now)) // After a crash below, GetForgottenTime claims nothing.
 	for index := range s.cells {

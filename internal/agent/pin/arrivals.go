@@ -105,8 +105,8 @@ func (t *Table) GetUnansweredCount() int {
 func (t *Table) insertArrival(id model.TraceID) bool {
 	table := &t.arrivals
 	link, entry := t.findArrival(id)
-	switch {
-	case entry != nil || t.getSlot(t.findSlot(id)).hasAll(slotUsed|slotRequested):
+	switch pinned := t.getSlot(t.findSlot(id)); {
+	case entry != nil || pinned.hasAll(slotUsed|slotRequested) || pinned.hasAny(slotWaiting):
 		return true
 	case table.firstFree != 0:
 		*link, table.firstFree = table.firstFree, table.entries[table.firstFree-1].next
@@ -213,16 +213,25 @@ func (t *Table) pinExactMatch(id model.TraceID) bool {
 	if !t.Input.HasRecentKey(id) {
 		return false
 	}
+	if t.Input.IsDeferred(id) && t.PinWaiting(id) {
+		return true
+	}
 	index := t.openMatch(id)
 	if !t.refreshAndCommit(index) || t.current.modified {
 		return false
 	}
+	t.stopWaiting(index)
 	t.markUnreported(index)
 	t.trackUnrequested(id, t.Clock.Now)
+	t.replaceArrival(id, index)
+	return true
+}
+
+// replaceArrival forgets the arrival of a trace that now has the firm pin at index.
+func (t *Table) replaceArrival(id model.TraceID, index uint32) {
 	if pinned := t.getSlot(index); t.removeArrival(id) {
 		pinned.triggerCount -= min(pinned.triggerCount, 1)
 	}
-	return true
 }
 
 // checkForgottenArrival reports a loss if the current pin answers an arrival and has found no record. The set of overwritten

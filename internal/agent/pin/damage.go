@@ -32,13 +32,21 @@ func (t *Table) claimPin(root arena.Reference, mayBeRestored bool) (damaged []st
 	for _, stored := range t.current.blocks {
 		if mayBeRestored && !t.ownsBlock(stored, &decoder) {
 			damaged = append(damaged, stored)
-		} else if err := t.Arena.Claim(stored.reference); errors.Is(err, arena.ErrSpillDamaged) {
+		} else if err := t.claimBlock(stored); errors.Is(err, arena.ErrSpillDamaged) {
 			damaged = append(damaged, stored)
 		} else if err != nil {
 			return nil, err
 		}
 	}
 	return damaged, nil
+}
+
+// claimBlock leaves the check of a waiting pin's block to its delivery, so that a restart does not read the whole spill file.
+func (t *Table) claimBlock(stored storedBlock) error {
+	if t.current.isWaiting {
+		return t.Arena.ClaimUnread(stored.reference, int(stored.sizeBytes))
+	}
+	return t.Arena.Claim(stored.reference)
 }
 
 // removeDamagedBlocks makes the current pin read the ring again if that has all its spans, and otherwise copy those that it
@@ -48,6 +56,7 @@ func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock, loss mo
 		return
 	}
 	x := &t.current
+	t.stopWaiting(index)
 	t.Logger.Warn("the pin spill file has lost spans", "trace_id", x.traceID, "block_count", len(damaged))
 	x.blocks = slices.DeleteFunc(x.blocks, func(stored storedBlock) bool { return slices.Contains(damaged, stored) })
 	for _, stored := range damaged {
@@ -174,17 +183,17 @@ func (t *Table) appendBlock(dst []byte, stored storedBlock) (extended []byte, is
 	return extended, err == nil && len(extended)-len(dst) == int(stored.sizeBytes)
 }
 
-// removeUnreadablePin frees the slot of a pin whose state record is damaged. If the trace ID is intact, a new pin reports what
-// the ring still has and what it has evicted.
+// removeUnreadablePin frees the slot of a pin whose state record is damaged. A new pin reports what the ring still has and what
+// it has evicted.
 func (t *Table) removeUnreadablePin(index uint32, cause error) {
 	t.Logger.Warn("the pin spill file has lost a pin", "error", cause)
-	if id, pinned := t.getTraceID(index), t.getSlot(index); id.Fingerprint() == pinned.fingerprint && uint32(id.Hash()) == pinned.shardHash {
-		t.Ring.UnmarkPinned(id)
-		t.deferLateTrace(id)
-	} else {
-		t.recordUnknownPinLoss()
+	pinned := t.getSlot(index)
+	t.Ring.UnmarkPinned(pinned.traceID)
+	t.deferLateTrace(pinned.traceID)
+	if pinned.hasAny(slotWaiting) || t.Ring.GetSummary(pinned.traceID).ID == 0 {
+		t.recordUnknownPinLoss() // The pin may have outlived every other evidence of the trace.
 	}
-	mapped.Commit(&t.Roots[index], 0)
+	mapped.Commit(t.getRoot(index), 0)
 	t.unlinkSlot(index)
 }
 

@@ -3,8 +3,15 @@ package pin
 import "github.com/dalmora-pay/retrace/internal/model"
 
 // PinMatch is Pin for a trace that has a key of the feed with this header. It returns nil if a leader already expects the
-// pin's updates for that key.
+// pin's updates for that key, or if the pin was waiting and its state must first be read from the disk. AppendUnreported then lists it.
 func (t *Table) PinMatch(id model.TraceID, header *model.FeedHeader, credit uint32) *model.Report {
+	if t.waitingCount > 0 {
+		if index := t.findSlot(id); t.getSlot(index).hasAny(slotWaiting) && !t.isStateReadable(index) {
+			t.stopWaiting(index)
+			t.markUnreported(index)
+			return nil
+		}
+	}
 	x, index := &t.current, t.openMatch(id)
 	request := model.PinRequest{TraceID: id, TriggerIndex: header.To, Credit: credit}
 	if pinned := t.getSlot(index); x.root != 0 && pinned.hasAny(slotRequested) {
@@ -40,22 +47,18 @@ func (t *Table) dismissMatch(release *model.Release) {
 // FindPin returns a pinned trace with this key, or zero. isWhole says that the pin was created before any summary of the
 // trace was lost.
 func (t *Table) FindPin(key model.FeedKey) (id model.TraceID, isWhole bool) {
-	for index := range t.iterateSlots(key.Fingerprint()) {
-		if !t.loadPin(index) {
-			return t.FindPin(key) // The hash chain has changed.
-		}
-		if t.current.traceID.FeedKey() == key {
-			return t.current.traceID, t.current.flags&model.ReportOverwritten == 0
-		}
+	for index := range t.iterateMatches(key) {
+		pinned := t.getSlot(index)
+		return pinned.traceID, !pinned.hasAny(slotOverwritten)
 	}
 	return model.TraceID{}, false
 }
 
-// Resync makes a reminder due for each firm pin of the shard, and lists its arrivals again.
+// Resync makes a reminder due for each firm pin of the shard that is not waiting, and lists its arrivals again.
 func (t *Table) Resync(shard int) {
 	now := t.Clock.getTimeAfter(0)
-	for index := uint32(1); index < t.slotCount; index++ {
-		if pinned := t.getSlot(index); pinned.hasAny(slotFirm) && t.getShard(pinned) == shard {
+	for index, pinned := range t.iterateActiveSlots {
+		if pinned.hasAny(slotFirm) && t.getShard(pinned) == shard {
 			pinned.deadline, pinned.nextRefreshAt = now, now
 			t.markUnreported(index)
 		}
@@ -67,13 +70,13 @@ func (t *Table) Resync(shard int) {
 	}
 }
 
-func (t *Table) getShard(pinned *slot) int { return int(pinned.shardHash % uint32(t.getShardCount())) }
+func (t *Table) getShard(pinned *slot) int { return pinned.traceID.Shard(t.getShardCount()) }
 
 // AppendUnreported follows FlushReports. It appends the shard's traces whose report is delayed.
 func (t *Table) AppendUnreported(dst []model.TraceID, shard int) []model.TraceID {
 	for _, index := range t.queue {
 		if pinned := t.getSlot(index); pinned.isReportDelayed() && t.getShard(pinned) == shard {
-			dst = append(dst, t.getTraceID(index))
+			dst = append(dst, pinned.traceID)
 		}
 	}
 	return dst
@@ -97,5 +100,5 @@ func (t *Table) MarkDueShards(markDue func(shard int)) {
 }
 
 func (s *slot) isReportDelayed() bool {
-	return s.hasAny(slotStale|slotUnreported) && s.hasAny(slotFirm)
+	return s.hasAny(slotStale|slotUnreported) && s.hasAny(slotFirm) && !s.hasAny(slotWaiting)
 }

@@ -44,12 +44,8 @@ func (t *Table) PinProvisional(id model.TraceID) bool {
 // ResolveProvisional makes a provisional pin firm if its trigger was accepted, and discards it once all its triggers
 // are refused. After an unknown outcome the pin waits for a PinRequest until provisionalTimeout.
 func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
-	var excluded slotFlags
-	if outcome.IsAccepted() {
-		excluded = slotFirm
-	}
-	index := t.findSlotWithout(id, excluded)
-	if index == 0 || outcome == model.OutcomeUnknown {
+	index := t.findSlot(id)
+	if index == 0 || outcome == model.OutcomeUnknown || outcome.IsAccepted() && t.getSlot(index).hasAny(slotFirm) {
 		return
 	}
 	if pinned := t.getSlot(index); !outcome.IsAccepted() && (pinned.triggerCount > 1 || pinned.hasAny(slotFirm)) {
@@ -82,6 +78,7 @@ func (t *Table) Pin(request *model.PinRequest) *model.Report {
 // answerRequest applies a request to the current pin, which is firm.
 func (t *Table) answerRequest(index uint32, request *model.PinRequest) *model.Report {
 	x := &t.current
+	t.stopWaiting(index)
 	if request.TriggerIndex > x.triggerIndex {
 		if x.triggerIndex != 0 {
 			x.flags |= model.ReportPreviouslyStored // The final release for the earlier trigger may be lost or delayed.
@@ -117,6 +114,7 @@ func (t *Table) Release(release *model.Release) {
 		return
 	}
 	delete(t.unrequested, release.TraceID)
+	t.stopWaiting(index)
 	t.refreshPin(index)
 	if release.Final && x.triggerIndex <= release.TriggerIndex {
 		if x.version <= release.Version && !t.getSlot(index).hasAny(slotStale) {
@@ -139,8 +137,8 @@ func (t *Table) Release(release *model.Release) {
 // HandleRecord must follow each record that is added to the ring. late is what the ring returned.
 func (t *Table) HandleRecord(id model.TraceID, late ring.LateRecord) {
 	if t.pinCount > 0 {
-		for index := range t.iterateSlots(id.Fingerprint()) {
-			t.markStale(index) // For another trace with this fingerprint, that only costs a read of the ring.
+		if index := t.findSlot(id); index != 0 {
+			t.markStale(index)
 			t.trackUpdate(id, index)
 		}
 	}
@@ -175,7 +173,7 @@ func (t *Table) createPin(id model.TraceID) uint32 {
 	x.traceID = id
 	x.pinID, x.version, x.pinnedAtUnixMicro = t.allocatePinID(), 1, t.Clock.UnixMicro
 	x.begin(0)
-	index := t.allocateSlot(len(t.Roots))
+	index := t.allocateSlot(t.getMaxSlotCount())
 	if index != 0 {
 		t.linkSlot(index, id, t.Clock.getTimeAfter(0))
 	}
@@ -190,7 +188,7 @@ func (t *Table) allocatePinID() uint64 {
 
 // loadPin makes a committed pin the current one. It returns false if it has removed the pin because it is unreadable.
 func (t *Table) loadPin(index uint32) bool {
-	err := t.current.load(arena.Reference(t.Roots[index]))
+	err := t.current.load(arena.Reference(*t.getRoot(index)))
 	if err != nil {
 		t.removeUnreadablePin(index, err)
 	}
@@ -234,19 +232,28 @@ func (t *Table) setDismissed(pinned *slot, isDismissed bool) {
 // pin keeps its committed state and tries again later, and a new pin or another provisional one is deleted.
 func (t *Table) commitPin(index uint32) bool {
 	x := &t.current
+	if x.flags&model.ReportPinCapacity != 0 {
+		t.wakePin(index)
+	}
+	if x.isWaiting && !t.getSlot(index).hasAny(slotWaiting) {
+		x.isWaiting = false
+		x.modified = true
+	}
 	if !x.modified {
 		return true
 	}
 	chargedBytes := x.chargedBytes
 	isWithinCap := x.firm || x.flags&model.ReportPinCapacity == 0 && int(x.endOffset)-chargedBytes <= t.getProvisionalFreeBytes()
-	if index != 0 && isWithinCap && x.commit(&t.Roots[index]) {
+	if index != 0 && isWithinCap && x.commit(t.getRoot(index)) {
 		t.chargeProvisional(chargedBytes, x.chargedBytes)
+		t.getSlot(index).setFlags(slotOverwritten, x.flags&model.ReportOverwritten != 0)
 		if x.firm && !t.getSlot(index).hasAny(slotStale) && x.flags&(model.ReportPinCapacity|model.ReportSizeLimit) == 0 {
 			t.Ring.MarkPinned(x.traceID)
 		}
 		return true
 	}
 	x.abort()
+	t.wakePin(index)
 	t.getSlot(index).flags &^= slotPartial
 	if (x.firm || x.isMatchOnly) && x.root != 0 {
 		t.getSlot(index).nextRefreshAt = t.Clock.getTimeAfter(sweepInterval)
@@ -265,6 +272,8 @@ func (t *Table) commitPin(index uint32) bool {
 // trigger of this host.
 func (t *Table) discardPin(index uint32) {
 	x, pinned := &t.current, t.getSlot(index)
+	t.stopWaiting(index)
+	t.clearWoken(index)
 	hasLocalTrigger := x.firm && pinned.triggerCount > 0
 	hasDiscardedSpans := (x.firm || x.isMatchOnly) && t.Ring.UnmarkPinned(x.traceID)
 	if !x.isMatchOnly || !hasDiscardedSpans && !hasLocalTrigger {
@@ -285,7 +294,7 @@ func (t *Table) discardPin(index uint32) {
 // deletePin deletes the current pin.
 func (t *Table) deletePin(index uint32) {
 	t.setDismissed(t.getSlot(index), false)
-	mapped.Commit(&t.Roots[index], 0)
+	mapped.Commit(t.getRoot(index), 0)
 	t.current.freeAll()
 	t.chargeProvisional(t.current.chargedBytes, 0)
 	t.unlinkSlot(index)

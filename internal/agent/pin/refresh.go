@@ -35,7 +35,11 @@ func (t *Table) PrepareForEviction() (isReady bool) {
 	isReady = true
 	for _, index := range t.queue {
 		if pinned := t.getSlot(index); pinned.hasAny(reasons) {
-			if (!pinned.hasAny(slotPartial) || t.getWritableBytes() > 0) && t.loadPin(index) {
+			switch {
+			case pinned.hasAny(slotPartial) && t.getWritableBytes() <= 0:
+			case !t.isStateReadable(index):
+				pinned.flags |= slotPartial
+			case t.loadPin(index):
 				t.refreshAndCommit(index)
 			}
 			if t.isCopySuspended() {

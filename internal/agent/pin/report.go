@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/agent/arena"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -45,14 +46,22 @@ func (t *Table) FlushReports(send func(*model.Report)) {
 		t.sweepArrivals()
 		t.restoreArrivals()
 		t.sweepDeadlines()
+		t.sweepWaitingPins()
 		t.retryLateTraces()
 	}
-	remaining := t.queue[:0]
+	remaining, awaitsDisk := t.queue[:0], false
 	for _, index := range t.queue {
 		pinned := t.getSlot(index)
 		if pinned.hasAny(slotStale|slotUnreported) && t.Clock.hasReached(pinned.nextRefreshAt) &&
 			(!pinned.hasAny(slotPartial) || t.getWritableBytes() > 0) {
-			t.flushPin(index, send)
+			// The disk reads one state at a time, so after a miss only the states in memory are worth a try.
+			switch {
+			case awaitsDisk && arena.Reference(*t.getRoot(index)).IsSpilled():
+			case t.isStateReadable(index):
+				t.flushPin(index, send)
+			default:
+				awaitsDisk = true
+			}
 		}
 		if pinned.hasAny(slotStale | slotUnreported) {
 			remaining = append(remaining, index)
@@ -94,11 +103,7 @@ func (t *Table) sweepDeadlines() {
 	}
 	// Each deadline that is set later is at least firstReminderDelay away.
 	reminderCount, now, minDelay := 0, t.Clock.getTimeAfter(0), firstReminderDelay-time.Millisecond
-	for index := uint32(1); index < t.slotCount; index++ {
-		pinned := t.getSlot(index)
-		if !pinned.hasAny(slotUsed) {
-			continue
-		}
+	for index, pinned := range t.iterateActiveSlots {
 		delay := time.Duration(int32(pinned.deadline-now)) * time.Millisecond
 		switch minDelay = min(minDelay, delay-time.Millisecond); {
 		case delay > 0:
@@ -106,7 +111,7 @@ func (t *Table) sweepDeadlines() {
 			if t.loadPin(index) {
 				t.discardPin(index)
 			}
-		case reminderCount < max(maxRemindersPerSweep, t.pinCount/int(firstReminderDelay/sweepInterval)):
+		case reminderCount < max(maxRemindersPerSweep, (t.pinCount-t.waitingCount)/int(firstReminderDelay/sweepInterval)):
 			t.markUnreported(index)
 			reminderCount++
 		}

@@ -25,6 +25,7 @@ func (t *Table) retainOrDeletePin(index uint32) {
 		t.deletePin(index)
 		return
 	}
+	t.clearWoken(index)
 	x.releaseBlocks(uint64(x.endOffset))
 	x.pinID, x.triggerIndex, x.firm, x.isMatchOnly, x.modified = t.allocatePinID(), 0, false, false, true
 	x.releasedOffset, x.endOffset, x.spanBytes, x.evictedSpanCount = 0, 0, 0, x.seenSpanCount

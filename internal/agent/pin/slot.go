@@ -33,6 +33,9 @@ const (
 	slotUncommitted // The pin could not grow for lack of space.
 	slotDismissed   // The match was false, but the pin has the only copy of some spans. Or the pin is retained (retained.go).
 	slotQueued      // The slot is in Table.queue. This outlives the pin.
+	slotWaiting     // See waiting.go.
+	slotWoken       // The host has ended the wait.
+	slotOverwritten // The committed state has model.ReportOverwritten.
 )
 
 // shortTime is a Clock.Now in milliseconds, modulo 2^32. It orders times that are less than 24 days apart.
@@ -44,12 +47,11 @@ func (c *Clock) getTimeAfter(delay time.Duration) shortTime {
 
 func (c *Clock) hasReached(deadline shortTime) bool { return int32(c.getTimeAfter(0)-deadline) >= 0 }
 
-// slot is the volatile part of a pin, in 32 bytes. Only the pin's state record has the whole trace ID.
+// slot is the volatile part of a pin, in 40 bytes. Finding a pin needs no state record, which may be on the disk.
 type slot struct {
-	fingerprint model.Fingerprint
-	shardHash   uint32 // The part of the trace ID's hash that selects the shard.
-	next        uint32 // The next slot in the hash chain or in the free list, or zero.
-	// deadline is the time of the next reminder of a firm pin, or the expiry of a provisional one.
+	traceID model.TraceID
+	next    uint32 // The next slot in the hash chain or in the free list, or zero.
+	// deadline is the time of the next reminder of a firm pin, the end of its wait, or the expiry of a provisional one.
 	deadline shortTime
 	// nextRefreshAt limits how often FlushReports rewrites a large state record.
 	nextRefreshAt shortTime
@@ -69,7 +71,7 @@ func (s *slot) setFlags(flags slotFlags, value bool) {
 	}
 }
 
-// slotTable is a hash table of slots by fingerprint. Slot i belongs to Options.Roots[i]. Slot 0 stands in for a pin that
+// slotTable is a hash table of slots by fingerprint. Slot i belongs to root i. Slot 0 stands in for a pin that
 // has no root. Slots are allocated in chunks, so growth copies none and pointers to them stay valid.
 type slotTable struct {
 	chunks    []*[slotsPerChunk]slot
@@ -77,6 +79,10 @@ type slotTable struct {
 	buckets   []uint32 // Heads of hash chains. The length is a power of two.
 	firstFree uint32
 	pinCount  int
+	// active has a bit for each slot that is used and not waiting, so that periodic work can skip the others.
+	active       []uint64
+	waitingCount int
+	wokenCount   int
 }
 
 func newSlotTable() slotTable {
@@ -93,20 +99,70 @@ func (t *slotTable) getBucket(fingerprint model.Fingerprint) *uint32 {
 	return &t.buckets[int(fingerprint)&(len(t.buckets)-1)]
 }
 
-// iterateSlots yields the index of each slot with this fingerprint.
-func (t *slotTable) iterateSlots(fingerprint model.Fingerprint) iter.Seq[uint32] {
+// findSlot returns the index of the trace's slot, or zero.
+func (t *slotTable) findSlot(id model.TraceID) uint32 {
+	index := *t.getBucket(id.Fingerprint())
+	for index != 0 && t.getSlot(index).traceID != id {
+		index = t.getSlot(index).next
+	}
+	return index
+}
+
+// iterateMatches yields the index of each slot whose trace has this key.
+func (t *slotTable) iterateMatches(key model.FeedKey) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for index := *t.getBucket(fingerprint); index != 0; index = t.getSlot(index).next {
-			if t.getSlot(index).fingerprint == fingerprint && !yield(index) {
+		for index := *t.getBucket(key.Fingerprint()); index != 0; index = t.getSlot(index).next {
+			if t.getSlot(index).traceID.FeedKey() == key && !yield(index) {
 				return
 			}
 		}
 	}
 }
 
+// iterateActiveSlots yields each pin that is not waiting. The caller may unlink the yielded slot.
+func (t *slotTable) iterateActiveSlots(yield func(uint32, *slot) bool) {
+	for wordIndex, word := range t.active {
+		for ; word != 0; word &= word - 1 {
+			index := uint32(wordIndex*64 + bits.TrailingZeros64(word))
+			if !yield(index, t.getSlot(index)) {
+				return
+			}
+		}
+	}
+}
+
+func (t *slotTable) setActive(index uint32, isActive bool) {
+	t.active[index/64] &^= 1 << (index % 64)
+	if isActive {
+		t.active[index/64] |= 1 << (index % 64)
+	}
+}
+
+func (t *slotTable) setWaiting(index uint32, isWaiting bool) {
+	pinned := t.getSlot(index)
+	if pinned.hasAny(slotWaiting) == isWaiting {
+		return
+	}
+	pinned.setFlags(slotWaiting, isWaiting)
+	t.setActive(index, !isWaiting)
+	if isWaiting {
+		t.waitingCount++
+	} else {
+		t.waitingCount--
+	}
+}
+
+func (t *slotTable) clearWoken(index uint32) {
+	if pinned := t.getSlot(index); pinned.hasAny(slotWoken) {
+		pinned.flags &^= slotWoken
+		t.wokenCount--
+	}
+}
+
 func (t *slotTable) appendSlot() uint32 {
 	if t.slotCount%slotsPerChunk == 0 {
 		t.chunks = append(t.chunks, new([slotsPerChunk]slot))
+		t.active = append(t.active, make([]uint64, slotsPerChunk/64)...)
 	}
 	t.slotCount++
 	return t.slotCount - 1
@@ -130,8 +186,11 @@ func (t *slotTable) linkSlot(index uint32, id model.TraceID, now shortTime) {
 		t.growBuckets()
 	}
 	linked := t.getSlot(index)
-	linked.fingerprint, linked.shardHash, linked.deadline, linked.nextRefreshAt = id.Fingerprint(), uint32(id.Hash()), now, now
+	linked.traceID = id
+	linked.deadline = now
+	linked.nextRefreshAt = now
 	linked.flags |= slotUsed
+	t.setActive(index, true)
 	t.pushSlot(index)
 }
 
@@ -149,13 +208,16 @@ func (t *slotTable) growBuckets() {
 
 func (t *slotTable) pushSlot(index uint32) {
 	pushed := t.getSlot(index)
-	head := t.getBucket(pushed.fingerprint)
+	head := t.getBucket(pushed.traceID.Fingerprint())
 	pushed.next, *head = *head, index
 }
 
 // unlinkSlot removes a slot from the hash table and frees it.
 func (t *slotTable) unlinkSlot(index uint32) {
-	link := t.getBucket(t.getSlot(index).fingerprint)
+	t.setWaiting(index, false)
+	t.clearWoken(index)
+	t.setActive(index, false)
+	link := t.getBucket(t.getSlot(index).traceID.Fingerprint())
 	for *link != index {
 		link = &t.getSlot(*link).next
 	}
@@ -181,6 +243,7 @@ func (t *slotTable) shrinkIfSparse() {
 		t.slotCount--
 	}
 	t.chunks = slices.Delete(t.chunks, int(t.slotCount+slotsPerChunk-1)/slotsPerChunk, len(t.chunks))
+	t.active = t.active[:len(t.chunks)*slotsPerChunk/64]
 	t.firstFree, t.buckets = 0, make([]uint32, max(minBucketCount, 1<<bits.Len(uint(t.pinCount))))
 	for index := t.slotCount - 1; index > 0; index-- {
 		if t.getSlot(index).hasAny(slotUsed) {

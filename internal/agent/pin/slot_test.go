@@ -1,7 +1,6 @@
 package pin
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,12 +28,12 @@ func TestSlotTableShrinksWhilePinsRemain(t *testing.T) {
 		}
 		table.shrinkIfSparse()
 		require.Len(t, table.chunks, 3)
-		require.Equal(t, []uint32{remainingIndex}, slices.Collect(table.iterateSlots(otlptest.NewTraceID(remainingIndex).Fingerprint())))
+		require.Equal(t, uint32(remainingIndex), table.findSlot(otlptest.NewTraceID(remainingIndex)))
 		lowIndex := addPin(7)
 		table.unlinkSlot(remainingIndex)
 		table.shrinkIfSparse()
 		require.Len(t, table.chunks, 1)
-		require.Equal(t, []uint32{lowIndex}, slices.Collect(table.iterateSlots(otlptest.NewTraceID(7).Fingerprint())))
+		require.Equal(t, lowIndex, table.findSlot(otlptest.NewTraceID(7)))
 		table.unlinkSlot(lowIndex)
 	}
 }

@@ -51,6 +51,7 @@ type state struct {
 	terms       model.Terms
 	hints       []model.HostKey
 	spanHashes  []uint64 // Of the latest OTLP spans, to recognize a resent batch.
+	isWaiting   bool     // It is stored as a last byte, which earlier releases lack.
 
 	termHashes      map[uint64]struct{} // Of the first hashedTermBytes of terms. It is not stored, and nil for a short list.
 	hashedTermBytes int
@@ -60,6 +61,7 @@ func (s *state) reset() {
 	s.stateHeader, s.termHashes = stateHeader{}, nil
 	s.blocks, s.terms, s.hints, s.spanHashes = s.blocks[:0], s.terms[:0], s.hints[:0], s.spanHashes[:0]
 	s.breadcrumbs.Reset()
+	s.isWaiting = false
 }
 
 func (s *state) appendTo(dst []byte) []byte {
@@ -71,6 +73,9 @@ func (s *state) appendTo(dst []byte) []byte {
 	lengthOffset := len(dst)
 	dst = s.breadcrumbs.AppendTo(append(dst, 0, 0, 0, 0))
 	binary.LittleEndian.PutUint32(dst[lengthOffset:], uint32(len(dst)-lengthOffset-4))
+	if s.isWaiting {
+		dst = codec.AppendBool(dst, true)
+	}
 	return dst
 }
 
@@ -85,6 +90,7 @@ func (s *state) decode(encoded []byte) error {
 	s.terms = append(s.terms[:0], reader.ReadBytes()...)
 	s.hints, s.spanHashes = readWords(s.hints[:0], &reader), readWords(s.spanHashes[:0], &reader)
 	s.breadcrumbs.Load(reader.ReadRaw(int(reader.ReadFixed32())))
+	s.isWaiting = reader.HasMore() && reader.ReadBool()
 	return reader.Finish()
 }
 

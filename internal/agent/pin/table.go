@@ -51,6 +51,8 @@ type InputInfo interface {
 	MayBeTriggered(id model.TraceID) bool
 	// HasRecentKey reports whether the feed is known to have had the trace's key.
 	HasRecentKey(id model.TraceID) bool
+	// IsDeferred reports whether it is known to have had that key only with the class model.KeyDeferred.
+	IsDeferred(id model.TraceID) bool
 	// RecordBufferLoss records that records of unknown traces and of any age are lost.
 	RecordBufferLoss()
 }
@@ -60,11 +62,12 @@ type Options struct {
 	Ring  *ring.Ring
 	Arena *arena.Arena
 	Clock *Clock
-	// The fields from OverflowRoot to Stalls are in mapped memory. The length of Roots limits the number of pins.
+	// The fields from OverflowRoot to Stalls are in mapped memory. The total length of Roots and ExtraRoots limits the number of pins.
 	OverflowRoot  *uint32
 	NeedsRingScan *uint32
 	Arrivals      []model.TraceID
 	Roots         []uint32
+	ExtraRoots    []uint32
 	LastPinID     *uint64
 	Stalls        *summary.StallLog
 	Input         InputInfo
@@ -87,6 +90,7 @@ type Table struct {
 	arrivals         arrivalTable
 	overflow         []arena.Reference // Batches of arrivals, oldest first.
 	scan             ringScan
+	wait             waitState
 	hasIndexedKeys   bool
 	deferredTraces   map[model.TraceID]struct{}
 	unrequested      map[model.TraceID]summary.Time // See trackUnrequested.
@@ -125,21 +129,21 @@ func (t *Table) resetTransaction() {
 // the spill file may be newer than the buffer.
 func (t *Table) Recover(mayBeRestored bool) error {
 	t.recoverArrivals()
-	slotCount := len(t.Roots)
-	for slotCount > 1 && t.Roots[slotCount-1] == 0 {
+	slotCount := uint32(t.getMaxSlotCount())
+	for slotCount > 1 && *t.getRoot(slotCount - 1) == 0 {
 		slotCount--
 	}
 	damagedBlocks := map[uint32][]storedBlock{}
 	for range slotCount - 1 {
 		index := t.appendSlot()
-		if t.Roots[index] == 0 {
+		if *t.getRoot(index) == 0 {
 			t.freeSlot(index)
 			continue
 		}
-		switch damaged, err := t.claimPin(arena.Reference(t.Roots[index]), mayBeRestored); {
+		switch damaged, err := t.claimPin(arena.Reference(*t.getRoot(index)), mayBeRestored); {
 		case errors.Is(err, arena.ErrSpillDamaged):
 			t.recordUnknownPinLoss()
-			mapped.Commit(&t.Roots[index], 0)
+			mapped.Commit(t.getRoot(index), 0)
 			t.freeSlot(index)
 			continue
 		case err != nil:
@@ -147,20 +151,7 @@ func (t *Table) Recover(mayBeRestored bool) error {
 		case len(damaged) > 0:
 			damagedBlocks[index] = damaged
 		}
-		t.linkSlot(index, t.current.traceID, t.Clock.getTimeAfter(0))
-		pinned := t.getSlot(index)
-		if pinned.setFlags(slotFirm, t.current.firm); !t.current.firm {
-			// The outcome of its triggers is unknown.
-			pinned.triggerCount, pinned.deadline = 1, t.Clock.getTimeAfter(provisionalTimeout)
-			t.chargeProvisional(0, t.current.chargedBytes)
-			if t.setDismissed(pinned, t.current.isMatchOnly); t.current.flags&flagRetained != 0 {
-				t.markRetained(pinned)
-			}
-		}
-		if pinned.setFlags(slotReminded, t.current.firm); t.current.firm && (t.current.triggerIndex == 0 || t.current.isMatchOnly) {
-			t.trackUnrequested(t.current.traceID, 0)
-		}
-		t.enqueueSlot(index, slotStale|slotPartial) // Its unread records may be of any age.
+		t.adoptPin(index)
 	}
 	t.recoverOverflow()
 	loss := model.ReportPinCapacity
@@ -175,24 +166,46 @@ func (t *Table) Recover(mayBeRestored bool) error {
 	return nil
 }
 
-// getTraceID reads the start of a pin's state record.
-func (t *Table) getTraceID(index uint32) (id model.TraceID) {
-	t.Arena.ReadPrefix(id[:], arena.Reference(t.Roots[index]))
-	return id
-}
-
-// findSlot returns the index of the trace's slot, or zero.
-func (t *Table) findSlot(id model.TraceID) uint32 { return t.findSlotWithout(id, 0) }
-
-// findSlotWithout ignores the slots with one of the excluded flags, which saves reading their state records.
-func (t *Table) findSlotWithout(id model.TraceID, excluded slotFlags) uint32 {
-	for index := range t.iterateSlots(id.Fingerprint()) {
-		if !t.getSlot(index).hasAny(excluded) && t.getTraceID(index) == id {
-			return index
+// adoptPin builds the slot at index from the current pin, which an earlier process has committed.
+func (t *Table) adoptPin(index uint32) {
+	x := &t.current
+	t.linkSlot(index, x.traceID, t.Clock.getTimeAfter(0))
+	pinned := t.getSlot(index)
+	pinned.setFlags(slotFirm, x.firm)
+	pinned.setFlags(slotOverwritten, x.flags&model.ReportOverwritten != 0)
+	switch {
+	case x.isWaiting:
+		age := time.Duration(t.Clock.UnixMicro-x.pinnedAtUnixMicro) * time.Microsecond
+		t.startWaiting(index, min(max(maxWaitDuration-age, 0), maxWaitDuration))
+		if latest := t.Ring.GetSummary(x.traceID); latest == x.cursor || latest.ID == 0 && x.cursor.ID != 0 {
+			return // The ring has nothing to add.
+		}
+	case x.firm:
+		pinned.flags |= slotReminded
+		if x.triggerIndex == 0 || x.isMatchOnly {
+			t.trackUnrequested(x.traceID, 0)
+		}
+	default: // The outcome of its triggers is unknown.
+		pinned.triggerCount = 1
+		pinned.deadline = t.Clock.getTimeAfter(provisionalTimeout)
+		t.chargeProvisional(0, x.chargedBytes)
+		t.setDismissed(pinned, x.isMatchOnly)
+		if x.flags&flagRetained != 0 {
+			t.markRetained(pinned)
 		}
 	}
-	return 0
+	t.enqueueSlot(index, slotStale|slotPartial) // Its unread records may be of any age.
 }
+
+// getRoot returns the word that refers to the state record of the pin at index.
+func (t *Table) getRoot(index uint32) *uint32 {
+	if int(index) < len(t.Roots) {
+		return &t.Roots[index]
+	}
+	return &t.ExtraRoots[int(index)-len(t.Roots)]
+}
+
+func (t *Table) getMaxSlotCount() int { return len(t.Roots) + len(t.ExtraRoots) }
 
 // PrefetchBuckets starts to load the hash buckets of these fingerprints into the CPU cache.
 func (t *Table) PrefetchBuckets(fingerprints []model.Fingerprint) {
@@ -218,12 +231,14 @@ func (t *Table) PrefetchSlots(fingerprints []model.Fingerprint) {
 // pin, and returns them.
 func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) []model.Fingerprint {
 	for _, fingerprint := range fingerprints {
-		prefetch.LoadValue(&t.Roots[*t.getBucket(fingerprint)])
+		prefetch.LoadValue(t.getRoot(*t.getBucket(fingerprint)))
 	}
 	return slices.DeleteFunc(fingerprints, func(fingerprint model.Fingerprint) bool {
-		for index := range t.iterateSlots(fingerprint) {
-			t.Arena.Prefetch(arena.Reference(t.Roots[index]))
-			return true
+		for index := *t.getBucket(fingerprint); index != 0; index = t.getSlot(index).next {
+			if t.getSlot(index).traceID.Fingerprint() == fingerprint {
+				t.Arena.Prefetch(arena.Reference(*t.getRoot(index)))
+				return true
+			}
 		}
 		return false
 	})
@@ -257,10 +272,17 @@ func (t *Table) ReleaseScratch() {
 func (t *Table) FillStatus(status *model.HostStatus) {
 	status.PinCount = uint64(t.pinCount - min(t.arrivals.pinnedCount+t.dismissedCount, t.provisionalCount))
 	status.PinCapacityBytes = uint64(t.Arena.GetCapacityBytes())
-	if firmCount := t.pinCount - t.provisionalCount; firmCount > 0 {
-		status.PinnedBytes = uint64(t.Arena.GetUsedBytes() - t.provisionalBytes)
-		// An admitted trace may need any number of bytes but only one slot, so slots need less reserve.
-		slotShare := float64(firmCount) / float64(len(t.Roots)-1)
-		status.PinPressure = max(float64(status.PinnedBytes)/float64(status.PinCapacityBytes), slotShare*slotShare)
+	if t.pinCount > t.provisionalCount {
+		status.PinnedBytes = uint64(t.getFirmBytes())
+		status.PinPressure = t.getPressure()
 	}
+}
+
+func (t *Table) getFirmBytes() int { return t.Arena.GetUsedBytes() - t.provisionalBytes }
+
+// getPressure returns model.HostStatus.PinPressure.
+func (t *Table) getPressure() float64 {
+	// An admitted trace may need any number of bytes but only one slot, so slots need less reserve.
+	slotShare := float64(t.pinCount-t.provisionalCount) / float64(t.getMaxSlotCount()-1)
+	return max(float64(t.getFirmBytes())/float64(t.Arena.GetCapacityBytes()), slotShare*slotShare)
 }

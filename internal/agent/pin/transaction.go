@@ -76,10 +76,13 @@ func (x *transaction) load(root arena.Reference) (err error) {
 	return nil
 }
 
-// getPriority returns firmPriority for a firm pin.
+// getPriority returns firmPriority for a firm pin that is not waiting.
 func (x *transaction) getPriority(firmPriority arena.Priority) arena.Priority {
 	if !x.firm {
 		return arena.MemoryOnly
+	}
+	if x.isWaiting {
+		return arena.Cold
 	}
 	return firmPriority
 }

@@ -50,13 +50,11 @@ func (t *Table) ListUnrequested(minAge time.Duration) (ids []model.TraceID) {
 	return ids
 }
 
-// isUnrequested compares only fingerprints, so that it reads no state record from the spill file. Pin and Release remove an entry
-// themselves, because PinMatch also sets slotRequested.
+// isUnrequested reports whether the trace still has records to deliver. Pin and Release remove an entry themselves, because
+// PinMatch also sets slotRequested.
 func (t *Table) isUnrequested(id model.TraceID) bool {
-	for index := range t.iterateSlots(id.Fingerprint()) {
-		if t.getSlot(index).hasAny(slotFirm) {
-			return true
-		}
+	if index := t.findSlot(id); index != 0 && t.getSlot(index).hasAny(slotFirm) {
+		return true
 	}
 	_, isDeferred := t.deferredTraces[id]
 	return isDeferred
