@@ -28,7 +28,7 @@ func (n *Node) followCondition(ctx context.Context) {
 	for wait.ForChannelOrTimeout(ctx, n.hub.HealthChanged(), wait.GetAlignedDelay(conditionInterval)) {
 		utilization := meter.measureUtilization()
 		n.hub.SetSaturated(utilization >= saturatedUtilization)
-		n.indexScheduler.SetSaturated(utilization >= saturatedUtilization)
+		n.indexScheduler.SetSaturated(utilization >= saturatedUtilization && n.clock.GetTick() > 0) // A quiet node has no collection to delay.
 		indexErr := n.store.CheckIndexes()
 		n.cluster.SetCondition(raftgroup.Condition{
 			SlowNetwork: n.hub.IsNodeSlow(n.cluster.GetSelf().Name),
