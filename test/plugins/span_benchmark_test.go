@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/examples/payments/stack"
@@ -31,6 +32,8 @@ type configuration struct {
 }
 
 var (
+	// The cost of the program itself: its timer, its attributes and an API that does nothing.
+	untracedConfiguration = configuration{"untraced", stack.Untraced, nil}
 	// With its default queue of 2,048 spans, the stock SDK would drop some and seem cheaper.
 	stockConfiguration = configuration{"stock", stack.Stock, []string{"OTEL_BSP_MAX_QUEUE_SIZE=262144"}}
 	queueConfiguration = configuration{"queue", stack.Plugin, []string{"OTEL_TRACES_EXPORTER=none"}}
@@ -96,7 +99,7 @@ func readSpanCount(b *testing.B, agent *localcluster.Node) (count int) {
 // BenchmarkSpanCPU measures the whole process's CPU per span, in a program that only calls the tracing API.
 func BenchmarkSpanCPU(b *testing.B) {
 	d, _ := startCluster(b, []string{"host"}, bytesize.GB, 1)
-	configurations := []configuration{stockConfiguration, queueConfiguration, secondPipelineConfiguration, otlpConfiguration}
+	configurations := []configuration{untracedConfiguration, stockConfiguration, queueConfiguration, secondPipelineConfiguration, otlpConfiguration}
 	for _, l := range loaders {
 		b.Run(l.name, func(b *testing.B) {
 			costs := map[string][]float64{}
@@ -109,12 +112,16 @@ func BenchmarkSpanCPU(b *testing.B) {
 					spanCount := g.startLoad(b, *measureDuration)
 					g.waitForLoad(b)
 					costs[c.name] = append(costs[c.name], (readCPUSeconds(b, g.process.Process.Pid)-startSeconds)*1e6/float64(spanCount))
-					require.Zero(b, g.countLostSpans(b), c.name)
+					if lostCount := g.countLostSpans(b); c.tracing != stack.Untraced {
+						require.Zero(b, lostCount, c.name)
+					}
 				}
 			}
 			getMedian := func(name string) float64 { return slices.Sorted(slices.Values(costs[name]))[*roundCount/2] }
+			untraced, stock := getMedian(untracedConfiguration.name), getMedian(stockConfiguration.name)
 			for _, c := range configurations {
-				fmt.Printf("%-10s %-14s CPU µs per span: %.2f; median %.2f of the stock SDK's\n", l.name, c.name, costs[c.name], getMedian(c.name)/getMedian(stockConfiguration.name))
+				fmt.Printf("%-10s %-14s CPU µs per span: %.2f; ratio to stock %.2f, or %.2f without the untraced cost\n",
+					l.name, c.name, costs[c.name], getMedian(c.name)/stock, (getMedian(c.name)-untraced)/(stock-untraced))
 			}
 		})
 	}
@@ -139,7 +146,7 @@ func BenchmarkJavaLoss(b *testing.B) {
 			g.waitForLoad(b)
 			lostCount := g.countLostSpans(b)
 			fmt.Printf("%-10s %-5s lost %d of %d spans at %d/s\n", l.name, c.name, lostCount, g.generatedCount, g.rate)
-			require.Zero(b, lostCount)
+			assert.Zero(b, lostCount)
 		}
 	}
 }

@@ -10,6 +10,8 @@ const { ProtobufWriter } = require('./protobuf');
 
 const { hasOwnProperty } = Object.prototype; // In a for-in loop it is faster than Object.keys or Object.hasOwn.
 const MAX_SPAN_BYTES = 4_000_000;
+const MAX_CACHE_SIZE = 1024;
+const MAX_CACHED_BYTES = 256;
 const HAS_IS_REMOTE_FLAG = 0x100;
 const IS_REMOTE_FLAG = 0x200;
 
@@ -40,16 +42,50 @@ function writeValue(writer, field, value) {
   writer.endMessage(start);
 }
 
+/** @type {(writer: Writer, field: number, key: string, value: unknown) => void} */
+function writeAttribute(writer, field, key, value) {
+  const start = writer.startMessage(field);
+  writer.writeString(1, key);
+  writeValue(writer, 2, value);
+  writer.endMessage(start);
+}
+
 /** @type {(writer: Writer, field: number, attributes?: Attributes, droppedCount?: number) => void} */
 function writeAttributes(writer, field, attributes = {}, droppedCount = 0) {
   for (const key in attributes) {
-    if (!hasOwnProperty.call(attributes, key)) continue;
-    const start = writer.startMessage(field);
-    writer.writeString(1, key);
-    writeValue(writer, 2, attributes[key]);
-    writer.endMessage(start);
+    if (hasOwnProperty.call(attributes, key)) writeAttribute(writer, field, key, attributes[key]);
   }
   if (droppedCount) writer.writeInteger(field + 1, droppedCount);
+}
+
+/** @type {Map<string, {value: unknown, bytes?: Buffer}>} By key: the latest value of a span's attribute, and its encoding once it has recurred. */
+const latestAttributes = new Map();
+
+/**
+ * Is writeAttributes, but copies what it has encoded before. Many values are constants, such as a method or a host.
+ * @type {(writer: Writer, attributes: Attributes) => void}
+ */
+function writeSpanAttributes(writer, attributes) {
+  for (const key in attributes) {
+    if (!hasOwnProperty.call(attributes, key)) continue;
+    const value = attributes[key];
+    const latest = latestAttributes.get(key);
+    const hasRecurred = latest !== undefined && latest.value === value;
+    if (hasRecurred && latest.bytes) {
+      writer.writeRaw(latest.bytes);
+      continue;
+    }
+    const offset = writer.size;
+    writeAttribute(writer, 9, key, value);
+    if (typeof value === 'object' || writer.size - offset > MAX_CACHED_BYTES) continue;
+    if (latest) {
+      latest.value = value;
+      latest.bytes = hasRecurred ? writer.copyBytes(offset) : undefined;
+    } else {
+      if (latestAttributes.size >= MAX_CACHE_SIZE) latestAttributes.clear();
+      latestAttributes.set(key, { value });
+    }
+  }
 }
 
 /** @type {(writer: Writer, context: SpanContext) => void} */
@@ -71,7 +107,8 @@ function writeSpan(writer, span) {
   writer.writeInteger(6, span.kind + 1);
   writer.writeTime(7, span.startTime);
   writer.writeTime(8, span.endTime);
-  writeAttributes(writer, 9, span.attributes, span.droppedAttributesCount);
+  writeSpanAttributes(writer, span.attributes);
+  if (span.droppedAttributesCount) writer.writeInteger(10, span.droppedAttributesCount);
   for (const event of span.events) {
     const start = writer.startMessage(11);
     writer.writeTime(1, event.time);

@@ -14,10 +14,11 @@ from opentelemetry.trace import SpanContext, StatusCode
 MAX_SPAN_BYTES = 4_000_000
 
 _MAX_CACHE_SIZE = 4096
-_MAX_CACHED_KEY_LENGTH = 256
-_SPAN_ATTRIBUTE_TAG = b"\x4a"
+_MAX_CACHED_BYTES = 256
+_MAX_SHORT_BYTES = 123  # Of a key and a value whose attribute has a length of one byte.
 _HAS_IS_REMOTE_FLAG, _IS_REMOTE_FLAG = 0x100, 0x200
 _SMALL_VARINTS = [bytes([number]) for number in range(0x80)]
+_UNSET = StatusCode.UNSET
 _UNSET_STATUS = b"\x7a\x00"
 
 _pack_ids = struct.Struct(">2s16s2sQ").pack
@@ -95,7 +96,7 @@ def encode_attributes(tag: bytes, attributes: Mapping[str, object] | None) -> by
     parts = []
     for key, value in attributes.items() if attributes else ():
         try:
-            parts.append(_encode_entry(tag, key, value))
+            parts.append(_encode_entry(tag, str(key), value))
         except SpanSizeError:
             raise
         except (TypeError, ValueError):
@@ -103,43 +104,44 @@ def encode_attributes(tag: bytes, attributes: Mapping[str, object] | None) -> by
     return b"".join(parts)
 
 
-class _PrefixCache(dict[tuple[str, int], bytes]):
-    """By a key and the size of its value: the bytes of a span's attribute that precede the value."""
-
-    def __init__(self, value_tag: bytes, *, has_length: bool = False) -> None:
-        self._value_tag = value_tag
-        self._has_length = has_length
-
-    def __missing__(self, index: tuple[str, int]) -> bytes:
-        key, size = index
-        prefix = self._value_tag + encode_varint(size) if self._has_length else self._value_tag
-        prefix = _encode_text(b"\x0a", key) + b"\x12" + encode_varint(len(prefix) + size) + prefix
-        prefix = _SPAN_ATTRIBUTE_TAG + encode_varint(len(prefix) + size) + prefix
-        if len(self) >= _MAX_CACHE_SIZE:
-            self.clear()
-        if len(key) <= _MAX_CACHED_KEY_LENGTH:
-            self[index] = prefix
-        return prefix
+# By key: the latest value of a span's attribute and its encoding. Many values are constants, such as a method or a host.
+_latest_attributes: dict[str, tuple[object, bytes]] = {}
+_key_fields: dict[str, bytes] = {}
+_encoded_names: dict[str, bytes] = {}
 
 
-_string_prefixes = _PrefixCache(b"\x0a", has_length=True)
-_bool_prefixes = _PrefixCache(b"\x10")
-_int_prefixes = _PrefixCache(b"\x18")
+def _encode_span_attribute(key: str, value: object) -> bytes:
+    """Is `encode_attributes` for one attribute, with fewer calls if it is short and has a common type."""
+    key_field = _key_fields.get(key) or _add_key(key)
+    if type(value) is str and (size := len(value)) + len(key_field) <= _MAX_SHORT_BYTES and value.isascii():
+        encoded = b"\x4a%c%b\x12%c\x0a%c%b" % (len(key_field) + size + 4, key_field, size + 2, size, value.encode())
+    elif type(value) is int and 0 <= value < 2**63 and len(key_field) + 9 <= _MAX_SHORT_BYTES:
+        varint = encode_varint(value)
+        encoded = b"\x4a%c%b\x12%c\x18%b" % (len(key_field) + len(varint) + 3, key_field, len(varint) + 1, varint)
+    else:
+        encoded = encode_attributes(b"\x4a", {key: value})
+        if not 0 < len(encoded) <= _MAX_CACHED_BYTES:
+            return encoded
+    _latest_attributes[key] = value, encoded
+    return encoded
 
 
-def _append_span_attributes(parts: list[bytes], attributes: dict[str, Any]) -> None:
-    """Is `encode_attributes`, with one lookup for the most common types."""
-    for key, value in attributes.items():
-        value_type = type(value)
-        if value_type is str and value.isascii() and (size := len(value)) <= MAX_SPAN_BYTES and key.isascii():
-            parts += _string_prefixes[key, size], value.encode()
-        elif value_type is int and 0 <= value < 2**63 and key.isascii():
-            varint = _SMALL_VARINTS[value] if value < 0x80 else encode_varint(value)
-            parts += _int_prefixes[key, len(varint)], varint
-        elif value_type is bool and key.isascii():
-            parts += _bool_prefixes[key, 1], _SMALL_VARINTS[value]
-        else:
-            parts.append(encode_attributes(_SPAN_ATTRIBUTE_TAG, {key: value}))
+def _add_key(key: str) -> bytes:
+    if len(_key_fields) >= _MAX_CACHE_SIZE:
+        _key_fields.clear()
+        _latest_attributes.clear()
+    field = encode_field(b"\x0a", str(key).encode(errors="replace"))
+    if len(field) <= _MAX_CACHED_BYTES:
+        _key_fields[key] = field
+    return field
+
+
+def _add_name(name: str) -> bytes:
+    if len(_encoded_names) >= _MAX_CACHE_SIZE:
+        _encoded_names.clear()
+    if len(field := _encode_text(b"\x2a", name)) <= _MAX_CACHED_BYTES:
+        _encoded_names[name] = field
+    return field
 
 
 def _encode_ids(context: SpanContext) -> bytes:
@@ -178,17 +180,18 @@ def encode_span(span: Any) -> bytes:
     parts = [
         ids,
         _pack_fixed_fields(0x30, kind, 0x39, span._start_time, 0x41, span._end_time, b"\x85\x01", flags),
-        _encode_text(b"\x2a", span._name),
+        _encoded_names.get(span._name) or _add_name(span._name),
     ]
     if trace_state._dict:
         parts.append(_encode_text(b"\x1a", trace_state.to_header()))
-    if type(attributes) is dict:  # Only a DirectSpan with no event and no link has one.
-        _append_span_attributes(parts, attributes)
-    else:
-        _append_span_attributes(parts, attributes.copy())
+    if type(attributes) is not dict:  # Only a DirectSpan with no event and no link has a dict.
         if attributes.dropped or span._events or span._links or span._events.dropped or span._links.dropped:
             _append_rare_fields(parts, span)
-    if status._status_code is StatusCode.UNSET:
+        attributes = attributes.copy()
+    for key, value in attributes.items():
+        latest = _latest_attributes.get(key)
+        parts.append(latest[1] if latest and latest[0] is value else _encode_span_attribute(key, value))
+    if status._status_code is _UNSET:
         parts.append(_UNSET_STATUS)
     else:
         fields = _encode_text(b"\x12", status.description) + _encode_count(b"\x18", status.status_code.value)
@@ -229,5 +232,5 @@ def encode_request(spans: list[tuple[Source, bytes]]) -> bytes:
 def encode_marker(records: bytes) -> bytes:
     """Return the marker span of docs/formats/counted-visits.md."""
     value = encode_field(b"\x12", encode_field(b"\x0a", records))
-    attribute = encode_field(_SPAN_ATTRIBUTE_TAG, encode_field(b"\x0a", b"retrace.records") + value)
+    attribute = encode_field(b"\x4a", encode_field(b"\x0a", b"retrace.records") + value)
     return _encode_ids(SpanContext(trace_id=1, span_id=1, is_remote=False)) + attribute

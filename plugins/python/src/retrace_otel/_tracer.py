@@ -7,6 +7,7 @@ no lock. It completes itself at the first use of anything else, and the SDK's ow
 import functools
 import threading
 from collections.abc import Callable
+from random import getrandbits
 from time import time_ns
 from typing import Any
 
@@ -25,7 +26,6 @@ from retrace_otel._sampler import RecordingSampler
 from retrace_otel._visits import TRACE_STATE_KEY, VisitProcessor
 
 _IMMUTABLE_TYPES = frozenset((str, bool, int, float))
-_KEY_TYPES = frozenset((str,))
 _SAMPLED_ONLY_PROCESSORS = (export.BatchSpanProcessor, export.SimpleSpanProcessor)
 _SAMPLED_FLAG = TraceFlags.SAMPLED
 _RANDOM_FLAG: int = getattr(TraceFlags, "RANDOM_TRACE_ID", 0)  # An earlier SDK neither sets nor inherits it.
@@ -73,28 +73,36 @@ class _TracerPlan:
         return all(flag == 0 and type(other) in _SAMPLED_ONLY_PROCESSORS for other in others)
 
 
+class _LazyAttribute:
+    """Creates an attribute at its first use. A class with `__getattr__` would be slower for every attribute."""
+
+    def __init__(self, create_value: Callable[[Any], object]) -> None:
+        self._create_value = create_value
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        self._name = name
+
+    def __get__(self, span: Any, owner: type | None = None) -> Any:
+        return self if span is None else vars(span).setdefault(self._name, self._create_value(span))
+
+
 class DirectSpan(Span):
-    """`_attributes` is a dict of valid and immutable values until the span completes itself."""
+    """`_attributes` is a dict of immutable values until the span has an event, a link or any other value."""
 
     _plan: _TracerPlan
     _attributes: Any
     _status = _UNSET_STATUS
-    _end_time: int | None = None
+    _end_time: int | None
     _record_exception = _set_status_on_exception = True
     _ending_thread = _type_value = _trace_config = _record_end_metrics = None
-
-    def __getattr__(self, name: str) -> Any:
-        """Add the attributes that the SDK's constructor would have set."""
-        if name in ("_events", "_links"):
-            self._bound_attributes()
-            value: object = BoundedList(self._limits.max_events if name == "_events" else self._limits.max_links)
-        elif name == "_lock":
-            value = threading.Lock()
-        elif name in _TRACER_ATTRIBUTES:
-            value = getattr(self._plan.tracer, _TRACER_ATTRIBUTES[name])
-        else:
-            raise AttributeError(f"{type(self).__name__!r} object has no attribute {name!r}")
-        return self.__dict__.setdefault(name, value)
+    # The other attributes that the SDK's constructor would have set.
+    _events: Any = _LazyAttribute(lambda span: span._create_list(span._limits.max_events))
+    _links: Any = _LazyAttribute(lambda span: span._create_list(span._limits.max_links))
+    _lock: Any = _LazyAttribute(lambda _: threading.Lock())
+    _limits: Any = _LazyAttribute(lambda span: span._plan.tracer._span_limits)
+    _sampler: Any = _LazyAttribute(lambda span: span._plan.sampler)
+    _span_processor: Any = _LazyAttribute(lambda span: span._plan.tracer.span_processor)
+    _instrumentation_info: Any = _LazyAttribute(lambda span: span._plan.tracer.instrumentation_info)
 
     def set_attribute(self, key: str, value: Any) -> None:
         attributes = self._attributes
@@ -115,12 +123,16 @@ class DirectSpan(Span):
         with processor.lock:
             if self._end_time is None:
                 self._end_time = time_ns() if end_time is None else end_time
-                ended_visit = processor.end_span(self, "_links" in self.__dict__)
+                ended_visit = processor.end_span(self, type(self._attributes) is not dict)
             else:
                 Span.end(self)  # It logs a warning.
                 return
         if ended_visit:
             processor.finish_visit(ended_visit)
+
+    def _create_list(self, max_length: int | None) -> object:
+        self._bound_attributes()
+        return BoundedList(max_length)
 
     def _bound_attributes(self) -> None:
         with self._plan.processor.lock:
@@ -129,14 +141,6 @@ class DirectSpan(Span):
                 self._attributes = BoundedAttributes(
                     limits.max_span_attributes, attributes, False, limits.max_span_attribute_length
                 )
-
-
-_TRACER_ATTRIBUTES = {
-    "_limits": "_span_limits",
-    "_sampler": "sampler",
-    "_span_processor": "span_processor",
-    "_instrumentation_info": "instrumentation_info",
-}
 
 
 def install_tracer(provider: TracerProvider, processor: VisitProcessor) -> None:
@@ -195,9 +199,10 @@ def install_tracer(provider: TracerProvider, processor: VisitProcessor) -> None:
             flags |= parent_flags & _RANDOM_FLAG
             if type(parent_span) is not DirectSpan and TRACE_STATE_KEY in trace_state:
                 trace_state = trace_state.delete(TRACE_STATE_KEY)
-        span_id = plan.id_generator.generate_span_id()
+        span_id = getrandbits(64) or 1
         span: Any = create_span(DirectSpan)
         span._plan = plan
+        span._end_time = None
         span._name = name
         span._kind = kind
         span._parent = parent
@@ -208,7 +213,6 @@ def install_tracer(provider: TracerProvider, processor: VisitProcessor) -> None:
         if (
             len(values) > plan.max_attribute_count
             or not _IMMUTABLE_TYPES.issuperset(map(type, values.values()))
-            or not _KEY_TYPES.issuperset(map(type, values))
             or "" in values
         ):
             span._bound_attributes()

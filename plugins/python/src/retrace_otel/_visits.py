@@ -80,34 +80,21 @@ class _Visit:
 
 
 class _SpanState:
-    __slots__ = (
-        "ancestor",
-        "call_id",
-        "initial_links",
-        "is_covered",
-        "is_open",
-        "is_overwritten",
-        "is_pika_publish",
-        "kind",
-        "marker_count",
-        "request_count",
-        "sent_call_id",
-        "span_id",
-        "visit",
-    )
+    """Most spans keep the defaults, which cost nothing as attributes of the class."""
+
+    call_id = span_id = ""  # Of the latest injection.
+    sent_call_id = ""  # Of the latest request that http.client has sent.
+    request_count = marker_count = 0
+    is_covered = False
+    is_overwritten = False  # A descendant has overwritten the injection of call_id.
+    is_pika_publish = False
+    initial_links: Sequence[Link] = ()  # Before the SDK's limit, until the span ends.
 
     def __init__(self, visit: _Visit, kind: int, ancestor: "_SpanState | None") -> None:
         self.visit = visit
         self.kind = kind
         self.ancestor = ancestor  # The nearest one in the visit that is not internal.
-        self.call_id = self.span_id = ""  # Of the latest injection.
-        self.sent_call_id = ""  # Of the latest request that http.client has sent.
-        self.request_count = self.marker_count = 0
         self.is_open = True
-        self.is_covered = False
-        self.is_overwritten = False  # A descendant has overwritten the injection of call_id.
-        self.is_pika_publish = False
-        self.initial_links: Sequence[Link] = ()  # Before the SDK's limit, until the span ends.
 
     def __reduce__(self) -> tuple[type[None], tuple[()]]:
         return type(None), ()  # A pickled SpanContext is a remote one.
@@ -194,7 +181,8 @@ class VisitProcessor(SpanProcessor):
         state = context.__dict__[_STATE_KEY] = _SpanState(visit, kind, ancestor)
         if recent_spans.is_enabled:  # An earlier processor may export its copy before on_end.
             recent_spans.add_span(context)
-        state.initial_links = links
+        if links:
+            state.initial_links = links
         if kind == CONSUMER:
             _track_added_links(span, state)
         elif kind == PRODUCER and (scope := span.instrumentation_scope):

@@ -8,9 +8,9 @@ import java.util.ArrayDeque;
  * those that found no space in the queue. The Recorder's monitor guards it.
  */
 final class Backlog {
-  static final int DEFAULT_MAX_ITEM_COUNT = 262_144; // Small spans fill DEFAULT_MAX_BYTES too.
-
-  private static final long DEFAULT_MAX_BYTES = 64 << 20;
+  // These hold over 2 s of 50 MB/s: a pause of the agent, and the time in which it catches up.
+  private static final int DEFAULT_MAX_ITEM_COUNT = 524_288;
+  private static final long DEFAULT_MAX_BYTES = 128 << 20;
   private static final long BYTES_PER_CONFIGURED_ITEM = 4096;
   private static final int HEAP_DIVISOR = 8;
   private static final int ITEM_OVERHEAD_BYTES = 56; // The objects that hold a record.

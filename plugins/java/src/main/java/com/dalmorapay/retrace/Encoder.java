@@ -1,5 +1,6 @@
 package com.dalmorapay.retrace;
 
+import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.common.KeyValue;
 import io.opentelemetry.api.common.Value;
@@ -11,8 +12,10 @@ import io.opentelemetry.sdk.trace.data.EventData;
 import io.opentelemetry.sdk.trace.data.LinkData;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.BiConsumer;
 
 /**
  * Encodes spans, for one thread at a time. It gives the same messages as the SDK's marshaler, which
@@ -26,8 +29,20 @@ final class Encoder {
   private static final int HAS_IS_REMOTE_FLAG = 0x100;
   private static final int IS_REMOTE_FLAG = 0x200;
   private static final int TRACE_ID_OFFSET = Records.SPAN_OFFSET + 2; // After its tag and length.
+  private static final int CACHE_SIZE = 128; // A power of two.
+  private static final int MAX_CACHED_BYTES = 256;
+
+  /** The latest value of a span's attribute. Many are constants, such as a method or a host. */
+  private static final class LatestAttribute {
+    String key;
+    Object value;
+    byte[] encoding; // Null until the value has recurred.
+  }
 
   final ProtobufWriter writer = new ProtobufWriter(MAX_SPAN_BYTES);
+
+  private final LatestAttribute[] latestAttributes = new LatestAttribute[CACHE_SIZE];
+  private final BiConsumer<AttributeKey<?>, Object> spanAttributeWriter = this::writeSpanAttribute;
 
   /** Leaves a span record in {@link #writer}, except for its header and its source. */
   void encodeSpan(SpanData span) {
@@ -64,17 +79,46 @@ final class Encoder {
     writer.writeInteger(6, span.getKind().ordinal() + 1);
     writer.writeFixed(7, span.getStartEpochNanos(), Long.BYTES);
     writer.writeFixed(8, span.getEndEpochNanos(), Long.BYTES);
-    writeAttributes(9, span.getAttributes(), span.getTotalAttributeCount());
-    span.getEvents().forEach(this::writeEvent);
-    writer.writeUnlessZero(12, span.getTotalRecordedEvents() - span.getEvents().size());
-    span.getLinks().forEach(this::writeLink);
-    writer.writeUnlessZero(14, span.getTotalRecordedLinks() - span.getLinks().size());
+    Attributes attributes = span.getAttributes();
+    attributes.forEach(spanAttributeWriter);
+    writer.writeUnlessZero(10, Math.max(span.getTotalAttributeCount() - attributes.size(), 0));
+    if (span.getTotalRecordedEvents() > 0) {
+      span.getEvents().forEach(this::writeEvent);
+      writer.writeUnlessZero(12, span.getTotalRecordedEvents() - span.getEvents().size());
+    }
+    if (span.getTotalRecordedLinks() > 0) {
+      span.getLinks().forEach(this::writeLink);
+      writer.writeUnlessZero(14, span.getTotalRecordedLinks() - span.getLinks().size());
+    }
     int statusStart = writer.startMessage(15);
     String description = span.getStatus().getDescription();
     writer.writeString(2, description.isEmpty() ? null : description);
     writer.writeUnlessZero(3, span.getStatus().getStatusCode().ordinal());
     writer.endMessage(statusStart);
     writeFlags(16, span.getSpanContext(), parent.isRemote());
+  }
+
+  private void writeSpanAttribute(AttributeKey<?> attributeKey, Object value) {
+    String key = attributeKey.getKey();
+    int index = key.hashCode() & CACHE_SIZE - 1;
+    LatestAttribute latest = latestAttributes[index];
+    if (latest == null) {
+      latest = latestAttributes[index] = new LatestAttribute();
+    }
+    boolean isSameValue =
+        value == latest.value || value instanceof Long && value.equals(latest.value);
+    boolean hasRecurred = isSameValue && key.equals(latest.key);
+    if (hasRecurred && latest.encoding != null) {
+      writer.writeRaw(latest.encoding, 0, latest.encoding.length);
+      return;
+    }
+    int offset = writer.size;
+    writeKeyValue(9, key, value);
+    if (writer.size - offset <= MAX_CACHED_BYTES && !(value instanceof List)) { // It may change.
+      latest.key = key;
+      latest.value = value;
+      latest.encoding = hasRecurred ? Arrays.copyOfRange(writer.buffer, offset, writer.size) : null;
+    }
   }
 
   private void writeEvent(EventData event) {

@@ -32,6 +32,8 @@ final class Recorder {
   private static final int MAX_KEPT_ENCODER_BYTES = 64 << 10;
   private static final int MAX_SOURCE_COUNT = 1024;
   private static final int DRAIN_ITEM_COUNT = 64; // It bounds the time for which a thread waits.
+  // A write first moves this many, so that the backlog shrinks also if its thread gets no CPU.
+  private static final int ITEMS_PER_WRITE = 4;
 
   private enum Transport {
     UNDECIDED,
@@ -249,7 +251,7 @@ final class Recorder {
   }
 
   private synchronized boolean writeSpan(Source source, ProtobufWriter record) {
-    if (isDirect() && file.writeSmallSpan(source, record.buffer, record.size)) {
+    if (drainBeforeWrite() && file.writeSmallSpan(source, record.buffer, record.size)) {
       requestAgentWakeup();
       return true;
     }
@@ -263,7 +265,7 @@ final class Recorder {
   }
 
   private synchronized void writeLine(String line, byte[] record, boolean isFirst) {
-    if (isDirect() && file.subqueue.writeRecord(record, record.length)) {
+    if (drainBeforeWrite() && file.subqueue.writeRecord(record, record.length)) {
       requestAgentWakeup();
       return;
     }
@@ -282,6 +284,16 @@ final class Recorder {
       }
     }
     deferItem(item);
+  }
+
+  /** Reports whether the next record may go to the subqueue, after moving some earlier ones. */
+  private boolean drainBeforeWrite() {
+    for (int count = 0; count < ITEMS_PER_WRITE && !backlog.items.isEmpty(); count++) {
+      if (backlog.items.element().flush != null || moveItem() == null) {
+        return false;
+      }
+    }
+    return isDirect();
   }
 
   private boolean isDirect() {
