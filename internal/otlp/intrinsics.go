@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"encoding/binary"
 	"iter"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,9 +18,17 @@ const (
 
 // GetInteger returns an integer value.
 func (value Value) GetInteger() (integer int64, ok bool) {
+	if value.IsPlainInteger() {
+		if unsigned, size := binary.Uvarint(value[1:]); size == len(value)-1 {
+			return int64(unsigned), true
+		}
+	}
 	f := value.getAlternative()
 	return int64(f.integer), f.number == valueInt
 }
+
+// IsPlainInteger reports whether the value starts as an integer, which makes GetInteger worth trying first.
+func (value Value) IsPlainInteger() bool { return len(value) >= 2 && value[0] == byte(valueInt)<<3 }
 
 // GetBool returns a Boolean value.
 func (value Value) GetBool() (result, ok bool) {

@@ -48,19 +48,20 @@ const spanFlagsTag = "\x85\x01"
 
 // SpanFields holds the scalar fields of a Span. Its slices alias the span.
 type SpanFields struct {
-	TraceID       model.TraceID
-	SpanID        SpanID
-	ParentSpanID  SpanID
-	Name          []byte
-	TraceState    []byte
-	Attributes    []byte // The span from its first to its last attribute, in which attributes are found sooner.
-	StartUnixNano uint64
-	EndUnixNano   uint64
-	Kind          SpanKind
-	Flags         uint32
-	StatusCode    StatusCode
-	HasEvents     bool
-	HasLinks      bool
+	TraceID          model.TraceID
+	SpanID           SpanID
+	ParentSpanID     SpanID
+	Name             []byte
+	TraceState       []byte
+	Attributes       []byte // The span from its first to its last attribute, in which attributes are found sooner.
+	StartUnixNano    uint64
+	EndUnixNano      uint64
+	Kind             SpanKind
+	Flags            uint32
+	StatusCode       StatusCode
+	HasEvents        bool
+	HasLinks         bool
+	HasStatusMessage bool
 }
 
 var (
@@ -197,6 +198,8 @@ func (fields *SpanFields) setField(f *field) {
 		for size := child.read(status); size > 0; size = child.read(status) {
 			if status = status[size:]; child.number == statusCode {
 				fields.StatusCode = StatusCode(child.integer)
+			} else if child.number == statusMessage {
+				fields.HasStatusMessage = true
 			}
 		}
 	}

@@ -159,6 +159,9 @@ func (field Field) AppendValues(values []Value, span *Span) []Value {
 	if field.IsAttribute() {
 		return field.appendAttribute(values, span)
 	}
+	if field.isAbsent(span) {
+		return values
+	}
 	switch field.Kind {
 	case FieldEventName:
 		for name := range otlp.EventNames(span.Encoded) {
@@ -182,6 +185,12 @@ func (field Field) AppendValues(values []Value, span *Span) []Value {
 		}
 	}
 	return values
+}
+
+// isAbsent saves a pass over the span for an intrinsic of events or links.
+func (field Field) isAbsent(span *Span) bool {
+	isOfLink := field.Kind == FieldLinkTraceID || field.Kind == FieldLinkSpanID
+	return field.Kind == FieldEventName && !span.Fields.HasEvents || isOfLink && !span.Fields.HasLinks
 }
 
 // GetValue returns the first of AppendValues, or nil.
@@ -239,6 +248,9 @@ func (field Field) getIntrinsic(span *Span) Value {
 	case FieldStatus:
 		return Value{Type: TypeStatus, Integer: int64(span.Fields.StatusCode)}
 	case FieldStatusMessage:
+		if !span.Fields.HasStatusMessage {
+			return NewString(nil)
+		}
 		return NewString(otlp.GetStatusMessage(span.Encoded))
 	case FieldDuration:
 		return NewDuration(span.GetDuration())

@@ -69,6 +69,11 @@ func NewDuration(duration time.Duration) Value {
 
 // AppendAttributeValues appends the value of an attribute, or each element if it is an array. It appends at least one value.
 func AppendAttributeValues(values []Value, attribute otlp.Value) []Value {
+	if attribute.IsPlainInteger() {
+		if integer, isInteger := attribute.GetInteger(); isInteger {
+			return append(values, Value{Type: TypeInteger, Integer: integer})
+		}
+	}
 	if text, isString := attribute.GetString(); isString {
 		return append(values, NewString(text))
 	}

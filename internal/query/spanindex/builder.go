@@ -18,6 +18,9 @@ const (
 	maxKeyCount = 4096
 	// maxDictionaryBytes is the size at which a builder stops collecting the values of a key.
 	maxDictionaryBytes = 512 << 10
+	// So it does at a count of values above minValueLimit plus maxValuesPerRow for each row. Such a key is unique to each span.
+	minValueLimit   = 2048
+	maxValuesPerRow = 4
 	// The dictionaries of a file, before compression, take at most 1/dictionaryShareDivisor of the size of its span data, or
 	// minDictionaryBudget. That is about 3% on disk. The smallest ones are kept.
 	dictionaryShareDivisor = 12
@@ -43,7 +46,10 @@ func (e entry) getTerm() term { return term(e >> rowBits) }
 
 // keyState collects the values of one key.
 type keyState struct {
+	text string
 	hash keyHash
+	// successor is the key that last followed this one. Spans of one operation repeat their keys in order.
+	successor *keyState
 	// nextRow is one more than the last row that has the key.
 	nextRow int
 	// entries has the terms of the values in the dictionary. They are shortened if the dictionary is dropped.
@@ -59,13 +65,14 @@ type builder struct {
 	rows     []row
 	keys     map[string]*keyState
 	entries  []entry // Those that no keyState has.
+	lastKey  *keyState
 	recent   [recentEntryCount]entry
 	// dataBytes is the size of the span data of the pages, and heapBytes an estimate of the builder's memory.
 	dataBytes, heapBytes int
 }
 
 func newBuilder(start int64) *builder {
-	return &builder{coverage: coverage{Start: start, End: start}, keys: make(map[string]*keyState)}
+	return &builder{coverage: coverage{Start: start, End: start}, keys: make(map[string]*keyState), lastKey: new(keyState)}
 }
 
 // addRow starts the row to which the following terms belong.
@@ -93,16 +100,21 @@ func (b *builder) addTerm(t term) {
 }
 
 func (b *builder) getKeyState(key []byte) *keyState {
-	state, exists := b.keys[string(key)]
-	if exists {
-		return state
+	state := b.lastKey.successor
+	if state == nil || state.text != string(key) {
+		state = b.keys[string(key)]
 	}
-	state = &keyState{hash: hashKey(string(key))}
-	if len(b.keys) < maxKeyCount {
+	if state == nil {
+		state = &keyState{text: string(key), hash: hashKey(string(key))}
+		if len(b.keys) == maxKeyCount {
+			return state
+		}
 		state.isListed = make(map[term]struct{})
-		b.keys[string(key)] = state
+		b.keys[state.text] = state
 		b.heapBytes += len(key)
 	}
+	b.lastKey.successor = state
+	b.lastKey = state
 	return state
 }
 
@@ -137,7 +149,7 @@ func shortenEntry(full entry) entry { return full &^ (extensionMask << rowBits) 
 
 func (b *builder) extendDictionary(key *keyState, valueTerm term, value traceql.Value) {
 	b.heapBytes -= len(key.values) + len(key.isListed)*bytesPerDistinctValue
-	if len(key.values)+len(value.Text) > maxDictionaryBytes {
+	if len(key.values)+len(value.Text) > maxDictionaryBytes || len(key.isListed) > minValueLimit+maxValuesPerRow*len(b.rows) {
 		key.values = nil
 		key.isListed = nil
 		return
