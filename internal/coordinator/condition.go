@@ -25,10 +25,11 @@ const (
 // followCondition tells the hub and the replicas how busy the node is and whether its network is slow, until ctx ends.
 func (n *Node) followCondition(ctx context.Context) {
 	var meter utilizationMeter
+	var pacer indexPacer
 	for wait.ForChannelOrTimeout(ctx, n.hub.HealthChanged(), wait.GetAlignedDelay(conditionInterval)) {
 		utilization := meter.measureUtilization()
 		n.hub.SetSaturated(utilization >= saturatedUtilization)
-		n.indexScheduler.SetSaturated(utilization >= saturatedUtilization && n.clock.GetTick() > 0) // A quiet node has no collection to delay.
+		n.paceIndexes(&pacer)
 		indexErr := n.store.CheckIndexes()
 		n.cluster.SetCondition(raftgroup.Condition{
 			SlowNetwork: n.hub.IsNodeSlow(n.cluster.GetSelf().Name),

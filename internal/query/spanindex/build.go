@@ -148,6 +148,10 @@ func (x *Index) extendBuilder(ctx context.Context, state *catalog.Catalog, scann
 
 // readPages calls add with a prefix of the pages of rows, in the scheduler's turns and under tailMutex.
 func (x *Index) readPages(ctx context.Context, pack catalog.Pack, rows []table.Row, add func(*store.SearchPage) (isFull bool, err error)) error {
+	if err := x.options.Scheduler.reads.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer x.options.Scheduler.reads.Release(1)
 	release, err := x.options.Budget.Reserve(ctx, store.SearchReadBytes)
 	if err != nil {
 		return err

@@ -323,7 +323,7 @@ func (x *Index) mergeOnce(ctx context.Context, state *catalog.Catalog) (hasMerge
 	return true, x.replaceFiles(inputs, merged, nil)
 }
 
-// errInterrupted ends a merge, which can take minutes on a saturated node, because a purge may be waiting.
+// errInterrupted ends a merge, which can take minutes in a storm, because a purge may be waiting.
 var errInterrupted = errors.New("the catalog has a new rewrite")
 
 // isDelayed reports whether the range that ends at end failed less than retryDelay ago.

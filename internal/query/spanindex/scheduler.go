@@ -5,24 +5,30 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
-// saturatedPauseFactor leaves the indexes of a saturated node a fiftieth of one processor, so they never stop altogether.
-const saturatedPauseFactor = 49
+// yieldingPauseFactor leaves the indexes of a node in a storm a fiftieth of one processor, so they never stop altogether.
+const yieldingPauseFactor = 49
 
 // Scheduler lets the indexes of a node take turns on one processor, in steps of a few milliseconds, and slows them while collection
 // needs the processors. It is safe for concurrent use.
 type Scheduler struct {
-	turn        chan struct{}
-	isSaturated atomic.Bool
+	turn chan struct{}
+	// reads admits one index that adds pages and one that reads its next ones, so that the others hold no memory for that.
+	reads      *semaphore.Weighted
+	isYielding atomic.Bool
 }
 
-// NewScheduler returns the Scheduler of a node that is not saturated.
-func NewScheduler() *Scheduler { return &Scheduler{turn: make(chan struct{}, 1)} }
+// NewScheduler returns a Scheduler that is not yielding.
+func NewScheduler() *Scheduler {
+	return &Scheduler{turn: make(chan struct{}, 1), reads: semaphore.NewWeighted(2)}
+}
 
-// SetSaturated says whether the node is short of processor time.
-func (s *Scheduler) SetSaturated(isSaturated bool) { s.isSaturated.Store(isSaturated) }
+// SetYielding says whether collection needs the processors.
+func (s *Scheduler) SetYielding(isYielding bool) { s.isYielding.Store(isYielding) }
 
 // runStep calls compute in its turn. compute should not wait for the network.
 func (s *Scheduler) runStep(ctx context.Context, compute func() error) error {
@@ -46,8 +52,8 @@ func (s *Scheduler) runSteps(ctx context.Context, compute func(pause func() erro
 			return
 		}
 		const pollInterval = 100 * time.Millisecond
-		remaining := saturatedPauseFactor * time.Since(startTime)
-		for remaining > 0 && s.isSaturated.Load() && wait.Sleep(ctx, min(remaining, pollInterval)) {
+		remaining := yieldingPauseFactor * time.Since(startTime)
+		for remaining > 0 && s.isYielding.Load() && wait.Sleep(ctx, min(remaining, pollInterval)) {
 			remaining -= pollInterval
 		}
 		startTime = time.Time{}

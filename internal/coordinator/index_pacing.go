@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// stormBytesPerSecond is more stored traces than one processor can index. Indexing then would only take time from collection, and
+	// leave a backlog anyway. See journal/span-index.md.
+	stormBytesPerSecond = 64 << 20
+	// maxStormDuration is the time after which such a rate is the node's normal load, and is indexed as far as idle processors allow.
+	maxStormDuration = 10 * time.Minute
+	// calmDuration without a storm or busy processors has to pass before indexing resumes, because both come in bursts.
+	calmDuration = 2 * time.Second
+)
+
+// indexPacer decides when the span indexes yield to collection: while the node collects a storm, or collects and has few idle processors.
+type indexPacer struct {
+	measuredAt   time.Time
+	storedBytes  int64
+	busySeconds  float64 // Zero unless the last interval had collection.
+	stormStart   time.Time
+	lastStorm    time.Time
+	lastPressure time.Time
+}
+
+// paceIndexes is called every conditionInterval.
+func (n *Node) paceIndexes(p *indexPacer) {
+	if time.Since(p.measuredAt) < conditionInterval/2 {
+		return
+	}
+	var storedBytes int64
+	for _, value := range n.replicas.Range {
+		storedBytes += value.(*replica).store.GetCatalog().GetSize()
+	}
+	var busySeconds float64
+	if n.clock.GetTick() > 0 {
+		busySeconds = readAllowedBusySeconds()
+	}
+	n.indexScheduler.SetYielding(p.shouldYield(time.Now(), storedBytes, busySeconds))
+}
+
+// shouldYield takes the size of the node's shards, and readAllowedBusySeconds if the node has much to collect or else zero.
+func (p *indexPacer) shouldYield(now time.Time, storedBytes int64, busySeconds float64) bool {
+	seconds := now.Sub(p.measuredAt).Seconds()
+	isStorm := float64(storedBytes-p.storedBytes) >= stormBytesPerSecond*seconds
+	isLoaded := p.busySeconds > 0 && busySeconds-p.busySeconds >= loadedUtilization*seconds
+	if isStorm && now.Sub(p.lastStorm) > calmDuration {
+		p.stormStart = now
+	}
+	if isStorm {
+		p.lastStorm = now
+	}
+	if isLoaded || isStorm && now.Sub(p.stormStart) < maxStormDuration {
+		p.lastPressure = now
+	}
+	p.measuredAt = now
+	p.storedBytes = storedBytes
+	p.busySeconds = busySeconds
+	return now.Sub(p.lastPressure) < calmDuration
+}
+
+// readAllowedBusySeconds returns the mean busy time of the processors on which the process may run, whichever program used them. It
+// returns zero where /proc cannot be read.
+func readAllowedBusySeconds() (busySeconds float64) {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	self, err := files.Self()
+	if err != nil {
+		return 0
+	}
+	status, _ := self.NewStatus()
+	machine, _ := files.Stat()
+	for _, index := range status.CpusAllowedList {
+		times := machine.CPU[int64(index)]
+		busySeconds += times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ
+	}
+	return busySeconds / float64(max(len(status.CpusAllowedList), 1))
+}
