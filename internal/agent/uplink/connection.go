@@ -44,13 +44,14 @@ type connection struct {
 	channels                 []wire.ChannelID // Those that have a session.
 	lastFrameAt, lastBatchAt time.Time
 	decoder                  wire.BatchDecoder
-	busyAt                   time.Time       // Of the last frame of a storm, or zero once those have stopped.
+	stormFrameAt             time.Time       // Of the last frame of a storm, or zero once those have stopped.
 	roundTrip                time.Duration   // The shortest time in which the hello or a heartbeat was answered.
 	deferredFetches          []deferredFetch // While it is not empty, serveDeferredFetches is running.
 
 	// Used only by the reader goroutine.
 	answers       []byte
 	enqueuedBytes int           // Of the answers to the current frame.
+	isAnswerDue   bool          // The current frame has a request or a BatchEnd. The reports of a batch without one go with a later answer.
 	inputBacklog  time.Duration // The age, when the frame arrived, of the oldest input that is not in the buffer.
 	feed          model.Feed
 	batch         model.FeedBatch
@@ -105,7 +106,8 @@ func (c *connection) readFrames() error {
 		if err != nil {
 			return err
 		}
-		if c.enqueuedBytes > 0 {
+		mayWaitForBatchEnd := !c.isAnswerDue && c.conn.GetQueuedBytes() < maxAnswerBytes
+		if c.enqueuedBytes > 0 && !mayWaitForBatchEnd {
 			c.conn.Flush()
 			c.waitForBacklog(stallFactor * backlogLimit)
 		}
@@ -126,6 +128,8 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	defer u.unlockAll()
 	u.announceHostLocked()
 	c.enqueuedBytes = 0
+	c.isAnswerDue = false
+	previousFrameAt := c.lastFrameAt
 	backlogLimit = u.getBacklogLimitLocked()
 	c.unansweredHeartbeats, c.lastFrameAt, c.dataLimit = 0, now, backlogLimit-c.conn.GetQueuedBytes()
 	u.prefetchIDs = u.prefetchIDs[:0]
@@ -147,8 +151,11 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	if c.enqueueAnswersLocked(); c.enqueuedBytes > 0 && !now.Before(u.activeUntil) && u.buffer.GetStatus().PinCount > 0 {
 		u.activateLocked(now)
 	}
-	if c.enqueuedBytes > 0 && len(frame) >= busyFrameBytes {
-		c.handleBusyFrameLocked(now)
+	if c.enqueuedBytes > 0 && len(frame) >= stormFrameBytes {
+		c.stormFrameAt = now
+	}
+	if c.enqueuedBytes > 0 && (len(frame) >= stormFrameBytes || now.Sub(previousFrameAt) < activeInterval) {
+		u.handleBusyFrameLocked(now)
 	}
 	return backlogLimit, nil
 }
@@ -168,6 +175,7 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 	if isForSession && !slices.Contains(c.channels, channel) {
 		return nil // The answer would be lost, and the leader repeats its request on the new session.
 	}
+	c.isAnswerDue = c.isAnswerDue || isForSession || message.Type == wire.TypeBatchEnd
 	switch u, body := c.uplink, message.Body; message.Type {
 	case wire.TypePinRequest:
 		if err = wire.DecodePinRequest(body, &c.pinRequest); err == nil {

@@ -49,8 +49,8 @@ func TestAckFollowsRolesAndUpdates(t *testing.T) {
 func TestTriggerGoesWithTheNextAnswerOnlyDuringAStorm(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		section := model.Feed{FeedHeader: model.FeedHeader{Term: 1}}
-		for key := range model.FeedKey(200) {
-			section.Keys = section.Keys.Append(key << 32)
+		for key := range model.FeedKey(1000) {
+			section.Keys = section.Keys.Append(key << 30)
 		}
 		batch := encodeBatch(&section)
 		countRequestsAfter := func(delay time.Duration) int {

@@ -26,9 +26,9 @@ func (s session) isOpenLocked() bool {
 	return s.connection != nil && s.connection.ctx.Err() == nil && slices.Contains(s.connection.channels, s.channel)
 }
 
-// send leaves Paced messages to the next answer of a busy connection, which saves a wake-up.
+// send leaves Paced messages to the next answer during a storm, which saves a frame.
 func (s session) send(priority wire.Priority, messages []byte) {
-	if priority == wire.Paced && !s.connection.busyAt.IsZero() {
+	if priority == wire.Paced && !s.connection.stormFrameAt.IsZero() {
 		priority = wire.Lazy
 	}
 	wire.Channel{Conn: s.connection.conn, ID: s.channel}.Send(priority, messages)

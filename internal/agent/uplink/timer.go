@@ -13,9 +13,9 @@ const (
 	// activeDuration afterwards. At other times the uplink wakes only for heartbeats.
 	activeInterval = 2 * pacing.Period
 	activeDuration = 2 * time.Second
-	// An answered frame of busyFrameBytes shows that its sender batches, so the next one comes within busyTimeout.
-	busyFrameBytes = 512
-	busyTimeout    = pacing.MaxTick * 3 / 2
+	// An answered frame of stormFrameBytes has the keys of a storm, so the next one comes within busyTimeout.
+	stormFrameBytes = 2048
+	busyTimeout     = pacing.MaxTick * 3 / 2
 	// pressureStep is the change of pin pressure that is reported without waiting for the next heartbeat.
 	pressureStep = 0.05
 	// maxUnansweredHeartbeats closes a silent connection. A count, unlike a timeout, does not expire while the agent
@@ -46,10 +46,9 @@ func (u *Uplink) runTimer() {
 	}
 }
 
-// handleBusyFrameLocked does the periodic work while the agent is awake anyway, so that the timer never fires in a storm.
-func (c *connection) handleBusyFrameLocked(now time.Time) {
-	u := c.uplink
-	if c.busyAt = now; now.Sub(u.tickedAt) >= activeInterval*3/4 {
+// handleBusyFrameLocked does the periodic work while the agent is awake anyway, so that the timer never fires while frames are frequent.
+func (u *Uplink) handleBusyFrameLocked(now time.Time) {
+	if now.Sub(u.tickedAt) >= activeInterval*3/4 {
 		u.handleTickLocked(now)
 	}
 	u.nextTick = now.Add(busyTimeout)
@@ -59,8 +58,8 @@ func (c *connection) handleBusyFrameLocked(now time.Time) {
 func (u *Uplink) handleTickLocked(now time.Time) {
 	u.tickedAt = now
 	for _, c := range u.connections {
-		if now.Sub(c.busyAt) >= busyTimeout {
-			c.busyAt = time.Time{}
+		if now.Sub(c.stormFrameAt) >= busyTimeout {
+			c.stormFrameAt = time.Time{}
 		}
 	}
 	u.announceHostLocked()

@@ -13,6 +13,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
+// ackInterval is the least time between two batches of a busy gateway. In the ticks between them it sends keys without a
+// BatchEnd, so that hosts pin at once and answer less often.
+const ackInterval = 40 * time.Millisecond
+
 // relay is the gateway's side of the feed. It sends the sections of all shards to its agents as one batch, which it
 // encodes once, and returns their acks to each leader as one. It performs the I/O of a feed.Merger.
 type relay struct {
@@ -27,6 +31,7 @@ type relay struct {
 	// allShards is for the agents that have a session through a link, and ownShards for the others.
 	allShards, ownShards audience
 	hasSections          bool             // A section has arrived since the last batch.
+	closedAt             time.Duration    // Of the last batch.
 	message              []byte           // Scratch space.
 	leaders              map[uint32]*link // By shard. Nil is this node.
 }
@@ -171,10 +176,16 @@ func (r *relay) sendBatch() time.Duration {
 	if !r.hasSections {
 		return 0
 	}
-	r.hasSections = false
-	now := time.Since(r.epoch)
-	r.sendChangesLocked(now, wire.Immediate, wire.AppendBatchEnd(nil, r.merger.CloseBatch(now)))
-	r.settleLocked()
+	now, tick := time.Since(r.epoch), r.hub.clock.GetTick()
+	if tick > 0 && now+tick/2 < r.closedAt+ackInterval {
+		r.sendChangesLocked(now, wire.Immediate, nil)
+		r.wake.Notify()
+	} else {
+		r.hasSections = false
+		r.closedAt = now
+		r.sendChangesLocked(now, wire.Immediate, wire.AppendBatchEnd(nil, r.merger.CloseBatch(now)))
+		r.settleLocked()
+	}
 	return feed.GetBatchInterval(len(r.allShards.agents) + len(r.ownShards.agents))
 }
 

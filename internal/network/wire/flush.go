@@ -1,11 +1,10 @@
 package wire
 
-// Enqueue copies messages into the queue, in order with those of Send, and schedules no write. Flush must follow. A
+// Enqueue copies messages into the queue, in order with those of Send, and schedules no write. Flush or Send must follow. A
 // sender can thus fix the order of its messages under its own lock, and write them after it has released the lock.
 func (c *Conn) Enqueue(messages []byte) {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	c.countPacedLocked(messages)
 	c.enqueueLocked(DirectChannel, Immediate, messages)
 }
 
