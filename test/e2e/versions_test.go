@@ -43,8 +43,9 @@ func buildNextRelease(t *testing.T) (binary string) {
 	for file, edit := range map[string][2]string{
 		"model/version/version.go": {fmt.Sprint("Newest = ", version.Newest), fmt.Sprint("Newest = ", version.Newest+1)},
 		"model/host.go":            {"type HostInfo struct {", "type HostInfo struct {\nRack string"},
-		"network/wire/routing.go":  {"appendJSONMessage(dst, TypeRouting", "appendJSONMessage(appendJSONMessage(dst, 200, nil), TypeRouting"},
-		"network/wire/session.go":  {"appendJSONMessage(dst, TypeHello, hello)", "appendJSONMessage(appendJSONMessage(dst, TypeHello, hello), 201, nil)"},
+		"network/wire/protobuf.go": {"return endMessage(dst, bodyOffset)", "return endMessage(append(dst, 0xf8, 0x07, 1), bodyOffset)"}, // Field 127.
+		"network/wire/routing.go":  {"appendProtobuf(dst, TypeRouting", "appendProtobuf(AppendMessage(dst, Message{Type: 200}), TypeRouting"},
+		"network/wire/session.go":  {"appendProtobuf(dst, TypeHello, &message)", "AppendMessage(appendProtobuf(dst, TypeHello, &message), Message{Type: 201})"},
 	} {
 		path, err := filepath.Abs(filepath.Join("../../internal", file))
 		require.NoError(t, err)

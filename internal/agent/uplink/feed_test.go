@@ -161,3 +161,21 @@ func TestLeaveWaitsForTheCommit(t *testing.T) {
 		require.NoError(t, f.Leave(t.Context()))
 	})
 }
+
+func TestReportsOfAnOpenBatchGoWithItsAck(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var encoder wire.BatchEncoder
+		encoder.AddSection(0, wire.DirectChannel, &model.Feed{FeedHeader: model.FeedHeader{Term: 1, To: 1}, Keys: model.FeedKeys{}.Append(1)})
+		f.accessBuffer(func(b *fakeBuffer) { b.matches = []model.Report{{}} })
+		for range len(f.a.inbox[wire.TypeHeartbeat]) + 1 { // The next heartbeat, which would carry the report, is then far off.
+			receiveMessage(t, f.a, wire.TypeHeartbeat, wire.DecodeHeartbeat)
+		}
+		f.a.send(encoder.AppendBatch(nil, 0))
+		time.Sleep(time.Millisecond)
+		f.accessBuffer(func(b *fakeBuffer) { require.Empty(t, b.matches, "the trace is pinned") })
+		require.Empty(t, f.a.inbox[wire.TypeReport])
+		f.a.send(wire.AppendBatchEnd(nil, 1))
+		receiveMessage(t, f.a, wire.TypeBatchAck, wire.DecodeBatchAck)
+		require.Len(t, f.a.inbox[wire.TypeReport], 1)
+	})
+}

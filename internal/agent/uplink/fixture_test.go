@@ -24,7 +24,7 @@ type fakeBuffer struct {
 	provisionalCount int
 	resyncCount      int
 	releases         []model.Release
-	updates          []model.Report
+	updates, matches []model.Report
 	status           model.HostStatus
 	roles            model.HostRoles
 	services         []string
@@ -62,7 +62,11 @@ func (*fakeBuffer) HandleFeed(feed *model.Feed, _ func(*model.Report), ack *mode
 	ack.FeedHeader = feed.FeedHeader
 }
 
-func (*fakeBuffer) HandleBatch(batch *model.FeedBatch, _ func(*model.Report), getAck func(uint32) *model.FeedAck) {
+func (b *fakeBuffer) HandleBatch(batch *model.FeedBatch, send func(*model.Report), getAck func(uint32) *model.FeedAck) {
+	for _, match := range b.matches {
+		send(&match)
+	}
+	b.matches = nil
 	for _, section := range batch.Sections {
 		getAck(section.Shard).FeedHeader = section.FeedHeader
 	}

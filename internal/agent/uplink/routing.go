@@ -85,7 +85,7 @@ func (u *Uplink) applyRoutingLocked(now time.Time, sender *connection, routing *
 // applySettingsLocked adopts encoded cluster settings if they are newer, and announces their version. After unconfirmed
 // settings it announces none, so that any coordinator sends confirmed ones.
 func (u *Uplink) applySettingsLocked(encoded []byte) error {
-	received, err := settings.Decode(encoded)
+	received, err := wire.DecodeSettings(encoded)
 	if err != nil || !received.Supersedes(u.hello.Settings) {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 const eventTimeout = 30 * time.Second
@@ -51,6 +53,7 @@ type relayFixture struct {
 	leader         *Hub
 	events         chan string
 	gatewayAddress string
+	clock          pacing.Clock
 }
 
 func runOnBothPaths(t *testing.T, test func(*relayFixture)) {
@@ -71,7 +74,7 @@ func runOnBothPaths(t *testing.T, test func(*relayFixture)) {
 }
 
 func (f *relayFixture) startHub(name string, handler Handler, peers ...wire.Coordinator) (hub *Hub, address string) {
-	hub, mux := New(handler, f.network.DialStream, nil, slog.New(slog.DiscardHandler)), http.NewServeMux()
+	hub, mux := New(handler, f.network.DialStream, &f.clock, slog.New(slog.DiscardHandler)), http.NewServeMux()
 	mux.HandleFunc("/agent", hub.ServeAgent)
 	mux.HandleFunc(wire.LinkPath, hub.ServeGateway)
 	server := httptest.NewServer(mux)
@@ -241,5 +244,21 @@ func TestAgentReceivesTheKeysOfSectionsThatCannotBeMerged(t *testing.T) {
 			}
 		}
 		require.Equal(f, expected, actual)
+	})
+}
+
+func TestBusyGatewayClosesABatchAfterItsLastSection(t *testing.T) {
+	runOnBothPaths(t, func(f *relayFixture) {
+		a := f.connectAgent("a", 1)
+		f.requireEvents("session a open=true")
+		testutil.WaitUntil(f, "the node is busy", func() bool {
+			f.clock.AddItems(100)
+			return f.clock.GetTick() > 0
+		})
+		for position := range uint64(3) {
+			f.sendSection(position + 1)
+			a.Conn.SendInline(a.receiveBatch())
+			require.Contains(f, f.receiveEvent(), fmt.Sprint("ack to=", position+1))
+		}
 	})
 }

@@ -30,7 +30,7 @@ func TestAgentReceivesEachLaterRevisionOnce(t *testing.T) {
 		frame, err := agent.ReadFrame(nil)
 		require.NoError(t, err)
 		for _, body := range wire.Messages(frame) {
-			received, err := settings.Decode(body)
+			received, err := wire.DecodeSettings(body)
 			require.NoError(t, err)
 			actual = append(actual, received.Revision)
 		}

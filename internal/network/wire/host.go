@@ -1,71 +1,57 @@
 package wire
 
 import (
-	"encoding/binary"
+	"errors"
 	"math"
 
-	"github.com/dalmora-pay/retrace/internal/encoding/codec"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/wire/wirepb"
 )
 
 // AppendHeartbeat appends a TypeHeartbeat message.
 func AppendHeartbeat(dst []byte, status *model.HostStatus) []byte {
-	dst, bodyOffset := beginMessage(dst, TypeHeartbeat)
-	dst = appendAge(dst, status.SpanHistory)
-	dst = codec.AppendBool(dst, status.Wrapped)
-	dst = binary.AppendUvarint(dst, status.PinCount)
-	dst = binary.AppendUvarint(dst, status.PinnedBytes)
-	dst = binary.AppendUvarint(dst, status.PinCapacityBytes)
-	dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(status.PinPressure))
-	for _, count := range listDropCounts(&status.RuleDrops) {
-		dst = binary.AppendUvarint(dst, *count)
-	}
-	if dst = codec.AppendBytes(dst, status.RuleDrops.RecentRule); status.HasSettingsError {
-		dst = codec.AppendBytes(dst, "\x01") // An optional field.
-	}
-	return endMessage(dst, bodyOffset)
-}
-
-func listDropCounts(drops *model.RuleDrops) [5]*uint64 {
-	return [...]*uint64{&drops.Muted, &drops.Limited, &drops.RateLimited, &drops.Expired, &drops.QueueFull}
+	drops := &status.RuleDrops
+	return appendProtobuf(dst, TypeHeartbeat, &wirepb.Heartbeat{
+		SpanHistory: encodeAge(status.SpanHistory), HasWrapped: status.Wrapped, HasSettingsError: status.HasSettingsError,
+		PinCount: status.PinCount, PinnedBytes: status.PinnedBytes, PinCapacityBytes: status.PinCapacityBytes, PinPressure: status.PinPressure,
+		MutedCount: drops.Muted, LimitedCount: drops.Limited, RateLimitedCount: drops.RateLimited, ExpiredCount: drops.Expired,
+		QueueFullCount: drops.QueueFull, RecentRule: toUTF8(drops.RecentRule),
+	})
 }
 
 // DecodeHeartbeat decodes the body of a TypeHeartbeat message.
 func DecodeHeartbeat(body []byte, status *model.HostStatus) error {
-	reader := codec.NewReader(body)
-	status.SpanHistory = readAge(&reader)
-	status.Wrapped = reader.ReadBool()
-	status.PinCount = reader.ReadUvarint()
-	status.PinnedBytes = reader.ReadUvarint()
-	status.PinCapacityBytes = reader.ReadUvarint()
-	status.PinPressure = min(max(math.Float64frombits(reader.ReadFixed64()), 0), 1)
-	if math.IsNaN(status.PinPressure) {
-		reader.Fail()
+	var message wirepb.Heartbeat
+	if err := proto.Unmarshal(body, &message); err != nil {
+		return err
 	}
-	for _, count := range listDropCounts(&status.RuleDrops) {
-		*count = reader.ReadUvarint()
+	if math.IsNaN(message.PinPressure) {
+		return errors.New("pin_pressure is not a number")
 	}
-	status.RuleDrops.RecentRule = reader.ReadString()
-	status.HasSettingsError = reader.HasMore() && string(reader.ReadBytes()) == "\x01"
-	return finishMessage(&reader)
+	*status = model.HostStatus{
+		SpanHistory: decodeAge(message.SpanHistory), Wrapped: message.HasWrapped, HasSettingsError: message.HasSettingsError,
+		PinCount: message.PinCount, PinnedBytes: message.PinnedBytes, PinCapacityBytes: message.PinCapacityBytes,
+		PinPressure: min(max(message.PinPressure, 0), 1),
+		RuleDrops: model.RuleDrops{
+			Muted: message.MutedCount, Limited: message.LimitedCount, RateLimited: message.RateLimitedCount, Expired: message.ExpiredCount,
+			QueueFull: message.QueueFullCount, RecentRule: message.RecentRule,
+		},
+	}
+	return nil
 }
 
 // AppendKeepalive appends a TypeKeepalive message. It answers a heartbeat with the count of heartbeats that the
 // connection has carried. Both ends of a link send it periodically, with a count of zero.
 func AppendKeepalive(dst []byte, heartbeatCount uint64) []byte {
-	dst, bodyOffset := beginMessage(dst, TypeKeepalive)
-	return endMessage(binary.AppendUvarint(dst, heartbeatCount), bodyOffset)
+	return appendProtobuf(dst, TypeKeepalive, &wirepb.Keepalive{HeartbeatCount: heartbeatCount})
 }
 
 // DecodeKeepalive decodes the body of a TypeKeepalive message.
 func DecodeKeepalive(body []byte, heartbeatCount *uint64) error {
-	reader := codec.NewReader(body)
-	*heartbeatCount = reader.ReadUvarint()
-	return finishMessage(&reader)
-}
-
-// PeekShard returns the shard index that starts the body of a feed batch or its ack.
-func PeekShard(body []byte) int {
-	reader := codec.NewReader(body)
-	return int(reader.ReadUvarint32())
+	var message wirepb.Keepalive
+	err := proto.Unmarshal(body, &message)
+	*heartbeatCount = message.HeartbeatCount
+	return err
 }

@@ -6,14 +6,14 @@
 // An agent has one session with each coordinator. It runs on the agent's connection to that coordinator, or through a
 // gateway: another coordinator, which copies envelopes between its agents' connections and its links to its peers.
 //
+// The bodies that each trace or key causes are hand-coded. All others are protobuf (package wirepb).
+//
 // Append functions append one whole message. Decode functions reuse the slices of their target, and byte fields of
 // the result alias the body.
 package wire
 
 import (
 	"encoding/binary"
-	"encoding/json"
-	"fmt"
 	"iter"
 	"time"
 
@@ -102,15 +102,6 @@ func beginMessage(dst []byte, messageType Type) ([]byte, int) {
 func endMessage(dst []byte, bodyOffset int) []byte {
 	binary.LittleEndian.PutUint32(dst[bodyOffset-4:], uint32(len(dst)-bodyOffset))
 	return dst
-}
-
-func appendJSONMessage(dst []byte, messageType Type, value any) []byte {
-	body, err := json.Marshal(value)
-	if err != nil {
-		panic(fmt.Sprintf("encode message of type %d: %v", messageType, err))
-	}
-	dst, bodyOffset := beginMessage(dst, messageType)
-	return endMessage(append(dst, body...), bodyOffset)
 }
 
 func appendUvarints(dst []byte, values ...uint64) []byte {

@@ -3,6 +3,7 @@ package wire
 import (
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,8 +84,10 @@ func TestMessagesRoundTrip(t *testing.T) {
 		if err != nil || Type(expected.encoded[0]) != messageType || !reflect.DeepEqual(actual, expected.value) {
 			t.Errorf("type %d: decoded %+v with error %v, expected %+v", messageType, actual, err, expected.value)
 		}
+		// A protobuf may end after any field.
+		isHandCoded := slices.Contains([]Type{TypeTriggerRequest, TypeTriggerResult, TypePinRequest, TypeReport, TypeRelease, TypeFeed}, messageType)
 		for length := range len(body) {
-			if _, _, err := expected.reencode(body[:length]); err == nil {
+			if actual, _, err := expected.reencode(body[:length]); err == nil && (isHandCoded || reflect.DeepEqual(actual, expected.value)) {
 				t.Errorf("type %d: the first %d of %d bytes decode without an error", messageType, length, len(body))
 			}
 		}

@@ -8,18 +8,23 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// appendAge encodes an age as its microseconds plus one, and model.UnlimitedAge as zero.
-func appendAge(dst []byte, age time.Duration) []byte {
+// encodeAge encodes an age as its microseconds plus one, and model.UnlimitedAge as zero.
+func encodeAge(age time.Duration) uint64 {
 	if age >= model.UnlimitedAge {
-		return append(dst, 0)
+		return 0
 	}
-	return binary.AppendUvarint(dst, uint64(max(age, 0)/time.Microsecond)+1)
+	return uint64(max(age, 0)/time.Microsecond) + 1
 }
 
-func readAge(reader *codec.Reader) time.Duration {
-	microseconds := reader.ReadUvarint() - 1
-	return time.Duration(min(microseconds, uint64(model.UnlimitedAge/time.Microsecond))) * time.Microsecond
+func decodeAge(encoded uint64) time.Duration {
+	return time.Duration(min(encoded-1, uint64(model.UnlimitedAge/time.Microsecond))) * time.Microsecond
 }
+
+func appendAge(dst []byte, age time.Duration) []byte {
+	return binary.AppendUvarint(dst, encodeAge(age))
+}
+
+func readAge(reader *codec.Reader) time.Duration { return decodeAge(reader.ReadUvarint()) }
 
 // appendOptionalAge appends a last field of a message, unless age is zero.
 func appendOptionalAge(dst []byte, age time.Duration) []byte {

@@ -1,54 +1,94 @@
 package wire
 
-import "encoding/json"
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dalmora-pay/retrace/internal/network/wire/wirepb"
+)
 
 // Routing tells an agent about the cluster and about the coordinator that sends it.
 type Routing struct {
-	ClusterID  string `json:"cluster_id"`
-	ShardCount int    `json:"shard_count"`
+	ClusterID  string
+	ShardCount int
 	// ClusterVersion is supported by every coordinator, so an agent may send the messages of that version.
-	ClusterVersion int `json:"cluster_version"`
+	ClusterVersion int
 	// Sender is the name of the sending coordinator, so that an agent keeps one connection to a node with two addresses.
-	Sender            string        `json:"sender"`
-	Coordinators      []Coordinator `json:"coordinators"`
-	Targets           []Target      `json:"targets"`
-	IndexedAttributes []string      `json:"indexed_attributes,omitempty"`
+	Sender            string
+	Coordinators      []Coordinator
+	Targets           []Target
+	IndexedAttributes []string
 	// RecoveryAdvice says why a shard may need a forced recovery. It is usually empty.
-	RecoveryAdvice string `json:"recovery_advice,omitempty"`
+	RecoveryAdvice string
 }
 
 // Coordinator is a member of the cluster.
 type Coordinator struct {
-	Name    string `json:"name"`
-	Address string `json:"address"`
-	Zone    string `json:"zone,omitempty"`
+	Name    string
+	Address string
+	Zone    string
 }
 
 // Target is a coordinator with which an agent can have a session on this connection: the sender, or a peer to which
 // the sender has a link. Each new link has a new Channel.
 type Target struct {
-	Name    string    `json:"name"`
-	Channel ChannelID `json:"channel"`
+	Name    string
+	Channel ChannelID
 	// Silent says that the link has stopped delivering frames, and has not timed out yet.
-	Silent bool `json:"silent,omitempty"`
+	Silent bool
 	// Slow says that the coordinator finds its own network much slower than those of its peers.
-	Slow    bool         `json:"slow,omitempty"`
-	Leading []Leadership `json:"leading,omitempty"`
+	Slow    bool
+	Leading []Leadership
 }
 
 // Leadership is a claim to lead a shard. Of several claims, the one with the highest term holds.
 type Leadership struct {
-	Shard int    `json:"shard"`
-	Term  uint64 `json:"term"`
+	Shard int
+	Term  uint64
 }
 
 // AppendRouting appends a TypeRouting message.
 func AppendRouting(dst []byte, routing *Routing) []byte {
-	return appendJSONMessage(dst, TypeRouting, routing)
+	return appendProtobuf(dst, TypeRouting, &wirepb.Routing{
+		ClusterId: toUTF8(routing.ClusterID), ShardCount: uint32(routing.ShardCount), ClusterVersion: uint32(routing.ClusterVersion),
+		Sender: toUTF8(routing.Sender), Targets: convertEach(routing.Targets, encodeTarget),
+		IndexedAttributes: convertEach(routing.IndexedAttributes, toUTF8), RecoveryAdvice: toUTF8(routing.RecoveryAdvice),
+		Coordinators: convertEach(routing.Coordinators, func(node Coordinator) *wirepb.Coordinator {
+			return &wirepb.Coordinator{Name: toUTF8(node.Name), Address: toUTF8(node.Address), Zone: toUTF8(node.Zone)}
+		}),
+	})
+}
+
+func encodeTarget(target Target) *wirepb.Target {
+	return &wirepb.Target{
+		Name: toUTF8(target.Name), Channel: uint32(target.Channel), IsSilent: target.Silent, IsSlow: target.Slow,
+		Leading: convertEach(target.Leading, func(claim Leadership) *wirepb.Leadership {
+			return &wirepb.Leadership{Shard: uint32(claim.Shard), Term: claim.Term}
+		}),
+	}
 }
 
 // DecodeRouting decodes the body of a TypeRouting message.
 func DecodeRouting(body []byte, routing *Routing) error {
-	*routing = Routing{}
-	return json.Unmarshal(body, routing)
+	var message wirepb.Routing
+	if err := proto.Unmarshal(body, &message); err != nil {
+		return err
+	}
+	*routing = Routing{
+		ClusterID: message.ClusterId, ShardCount: int(message.ShardCount), ClusterVersion: int(message.ClusterVersion),
+		Sender: message.Sender, Targets: convertEach(message.Targets, decodeTarget),
+		IndexedAttributes: message.IndexedAttributes, RecoveryAdvice: message.RecoveryAdvice,
+		Coordinators: convertEach(message.Coordinators, func(node *wirepb.Coordinator) Coordinator {
+			return Coordinator{Name: node.Name, Address: node.Address, Zone: node.Zone}
+		}),
+	}
+	return nil
+}
+
+func decodeTarget(message *wirepb.Target) Target {
+	return Target{
+		Name: message.Name, Channel: ChannelID(message.Channel), Silent: message.IsSilent, Slow: message.IsSlow,
+		Leading: convertEach(message.Leading, func(claim *wirepb.Leadership) Leadership {
+			return Leadership{Shard: int(claim.Shard), Term: claim.Term}
+		}),
+	}
 }
