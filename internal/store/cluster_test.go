@@ -57,17 +57,18 @@ type testCluster struct {
 
 // testReplica implements Group and Coordinator.
 type testReplica struct {
-	cluster   *testCluster
-	name      string
-	directory string
-	address   string
-	freeBytes atomic.Int64
-	server    *http.Server
-	zone      string
-	isRemoved bool
-	pause     sync.RWMutex // While it is locked, the node answers nothing.
-	node      *Node        // Nil while stopped.
-	shard     *Shard       // Nil while stopped.
+	cluster     *testCluster
+	name        string
+	directory   string
+	address     string
+	freeBytes   atomic.Int64
+	server      *http.Server
+	zone        string
+	isRemoved   bool
+	pause       sync.RWMutex // While it is locked, the node answers nothing.
+	answerDelay atomic.Int64 // A time.Duration that precedes each write to a connection that the node has accepted.
+	node        *Node        // Nil while stopped.
+	shard       *Shard       // Nil while stopped.
 }
 
 func useSmallLimits(node *Node) {
@@ -167,6 +168,7 @@ func (c testConn) Read(buffer []byte) (int, error) {
 }
 
 func (c testConn) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(c.replica.answerDelay.Load()))
 	c.replica.pause.RLock()
 	defer c.replica.pause.RUnlock()
 	c.replica.cluster.sentBytes.Add(int64(len(data)))

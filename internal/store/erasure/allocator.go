@@ -13,7 +13,8 @@ import (
 type openBlob struct {
 	catalog.Blob
 	allocatedBytes int64
-	writeCount     int // Of stripes in flight.
+	writeCount     int     // Of stripes in flight.
+	lowestShare    float64 // Of its nodes, when it was started.
 }
 
 // allocation is the location of one attempt to write a stripe.
@@ -49,12 +50,33 @@ func (s *Shard) CanWrite() bool {
 	defer a.mutex.Unlock()
 	if placement, writable := s.cluster.listWritable(); placement != a.placement || !slices.Equal(writable, a.writable) {
 		layout, _ := placement.chooseLayout(writable)
-		if layout.DataCount != a.layout.DataCount || !slices.Equal(layout.Fragments, a.layout.Fragments) {
+		// The return of a node ends no blob unless that saves space, because small blobs make many files.
+		isUnwritable := func(stored catalog.Fragment) bool { return !slices.Contains(writable, stored.Node) }
+		if a.current != nil && (placement != a.placement || compareCost(layout, a.layout) != 0 || slices.ContainsFunc(a.current.Fragments, isUnwritable)) {
 			a.current = nil
 		}
 		a.layout, a.placement, a.writable = layout, placement, writable
 	}
 	return a.layout.DataCount > 0
+}
+
+func getPieceBytes(layout catalog.Layout, dataBytes int64) int64 {
+	dataCount := int64(layout.DataCount)
+	return fragment.HeaderBytes + (dataBytes+dataCount-1)/dataCount
+}
+
+func (s *Shard) findLowestShare(layout catalog.Layout) float64 {
+	lowest := 1.0
+	for _, stored := range layout.Fragments {
+		lowest = min(lowest, s.cluster.shares.getShare(stored.Node))
+	}
+	return lowest
+}
+
+// canExtend is false if the blob is full, or one of its nodes has become much slower. On a quiet cluster a blob lasts for an hour.
+func (s *Shard) canExtend(blob *openBlob, dataBytes int64) bool {
+	totalBytes := (blob.allocatedBytes + getPieceBytes(blob.Layout, dataBytes)) * int64(blob.DataCount)
+	return totalBytes <= s.BlobBytes && s.findLowestShare(blob.Layout) > blob.lowestShare/2
 }
 
 func (s *Shard) allocateStripe(term uint64, dataBytes int64) (_ allocation, isAllocated bool) {
@@ -65,14 +87,14 @@ func (s *Shard) allocateStripe(term uint64, dataBytes int64) (_ allocation, isAl
 	if a.startTermLocked(term); a.layout.DataCount == 0 || term < a.latestID.Term {
 		return allocation{}, false
 	}
-	dataCount := int64(a.layout.DataCount)
-	length := fragment.HeaderBytes + (dataBytes+dataCount-1)/dataCount
-	if a.current == nil || (a.current.allocatedBytes+length)*dataCount > s.BlobBytes {
+	if a.current == nil || !s.canExtend(a.current, dataBytes) {
 		a.latestID.Number++
-		a.current = &openBlob{Blob: catalog.Blob{ID: a.latestID, Layout: a.layout}}
+		layout := s.cluster.shedSlowNodes(a.placement, a.writable, a.layout)
+		a.current = &openBlob{Blob: catalog.Blob{ID: a.latestID, Layout: layout}, lowestShare: s.findLowestShare(layout)}
 		a.blobs = append(a.blobs, a.current)
 	}
 	blob := a.current
+	length := getPieceBytes(blob.Layout, dataBytes)
 	blob.allocatedBytes += length
 	blob.writeCount++
 	return allocation{blob.Blob, catalog.Extent{Start: blob.allocatedBytes - length, End: blob.allocatedBytes}, blob}, true

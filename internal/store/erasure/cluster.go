@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -24,11 +25,6 @@ const (
 	smallBlobsPerRebuild = 16
 	// minMemoryPerRebuild allows for the copies of a full blob, and for the fragments that other leaders send meanwhile.
 	minMemoryPerRebuild = 512 << 20
-	// A node that was slow or failed a write is avoided for a time that doubles while it keeps doing so.
-	minAvoidance = 2 * time.Second
-	maxAvoidance = 32 * time.Second
-	// At most 1/maxSlowDivisor of the nodes count as slow. When more are, the cause is load, and a repeated write adds to it.
-	maxSlowDivisor = 3
 )
 
 // Topology describes the cluster. It has no members until the node knows one.
@@ -47,7 +43,7 @@ type ClusterOptions struct {
 	GetTopology func() Topology
 	// MinParity is the number of nodes whose loss a blob survives, if that exceeds a minority of a shard's replicas.
 	MinParity int
-	// MinSlowDelay is the latency below which no node is slow, and no poll or write times out.
+	// MinSlowDelay is the latency from which a write is repeated at any cost in space. No poll or write times out before it.
 	MinSlowDelay time.Duration
 	// MemoryLimitBytes is that of the process, or zero.
 	MemoryLimitBytes int64
@@ -77,10 +73,12 @@ func (n *nodeState) isResponsive(now time.Time) bool { return n.isUp && now.Afte
 // Cluster is one node's view of all nodes that hold fragments. Its shards share it. It is safe for concurrent use.
 type Cluster struct {
 	ClusterOptions
-	incarnation uint64
-	rebuilds    *semaphore.Weighted
-	latencies   latencyTracker
-	polls       sync.WaitGroup
+	incarnation      uint64
+	rebuilds         *semaphore.Weighted
+	latencies        latencyTracker
+	shares           shareTracker
+	earlyRepetitions *rate.Limiter
+	polls            sync.WaitGroup
 
 	mutex     sync.Mutex
 	members   []Member
@@ -102,6 +100,7 @@ func NewCluster(options ClusterOptions) *Cluster {
 	}
 	return &Cluster{
 		ClusterOptions: options, incarnation: rand.Uint64(), rebuilds: semaphore.NewWeighted(rebuildCount * smallBlobsPerRebuild),
+		shares: shareTracker{slack: options.MinSlowDelay / shareSlackDivisor}, earlyRepetitions: rate.NewLimiter(rate.Every(earlyRepetitionInterval), earlyRepetitionBurst),
 		placement: &placement{}, nodes: make(map[string]*nodeState), shards: make(map[*Shard]bool), confirmedShards: make(map[int]bool),
 	}
 }
@@ -185,51 +184,6 @@ func (c *Cluster) listResponsive(isExcluded func(nodeStatus) bool) (*placement, 
 	return c.placement, slices.DeleteFunc(slices.Clone(c.placement.ring), func(name string) bool {
 		return !c.nodes[name].isResponsive(now) || isExcluded(c.nodes[name].status)
 	})
-}
-
-// recordLatency ignores the local node, whose writes need no network.
-func (c *Cluster) recordLatency(name string, latency time.Duration) {
-	if name != c.LocalName {
-		c.latencies.recordLatency(time.Now(), name, latency)
-	}
-}
-
-// avoidSlowNode reports whether a write that has waited this long for pending should be repeated on other nodes.
-func (c *Cluster) avoidSlowNode(pending []catalog.Fragment, waited time.Duration) bool {
-	for _, stored := range pending {
-		c.recordLatency(stored.Node, waited)
-	}
-	now := time.Now()
-	return slices.ContainsFunc(pending, func(stored catalog.Fragment) bool {
-		delay, isKnown := c.latencies.getSlowDelay(now, stored.Node)
-		node := c.getNode(stored.Node)
-		return !node.isResponsive(now) || isKnown && waited >= max(delay, c.MinSlowDelay) && c.avoidNode(stored.Node, true, errSlowWrite)
-	})
-}
-
-// avoidNode keeps writes away from a node for a while, and reports whether it does. Only a slow node can be refused.
-func (c *Cluster) avoidNode(name string, isSlow bool, cause error) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	node, now, slowCount := c.nodes[name], time.Now(), 0
-	if node == nil || !node.isResponsive(now) {
-		return true
-	}
-	for _, other := range c.nodes {
-		if other.isSlow && now.Before(other.avoidedUntil) {
-			slowCount++
-		}
-	}
-	if isSlow && slowCount >= len(c.members)/maxSlowDivisor {
-		return false
-	}
-	if now.Sub(node.avoidedUntil) > maxAvoidance {
-		node.avoidance = 0
-	}
-	node.avoidance = min(max(2*node.avoidance, minAvoidance), maxAvoidance)
-	node.isSlow, node.avoidedUntil = isSlow, now.Add(node.avoidance)
-	c.Logger.Warn("span data is written to other coordinators for a while", "coordinator", name, "duration", node.avoidance, "cause", cause)
-	return true
 }
 
 // listUnresponsive returns the nodes that a read should ask last.

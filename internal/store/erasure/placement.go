@@ -134,3 +134,15 @@ func (p *placement) chooseLayout(candidates []string) (layout catalog.Layout, fo
 	}
 	return layout, found
 }
+
+// compareCost orders two layouts by the space that they take for a byte.
+func compareCost(a, b catalog.Layout) int {
+	return cmp.Compare(len(a.Fragments)*b.DataCount, len(b.Fragments)*a.DataCount)
+}
+
+// chooseLayoutWithout is chooseLayout without some candidates. isAffordable is false if the result takes over an eighth more space
+// than best, which allows 3 + 2 in place of 4 + 2.
+func (p *placement) chooseLayoutWithout(candidates, excluded []string, best catalog.Layout) (layout catalog.Layout, isAffordable bool) {
+	layout, found := p.chooseLayout(slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return slices.Contains(excluded, name) }))
+	return layout, found && 8*len(layout.Fragments)*best.DataCount <= 9*len(best.Fragments)*layout.DataCount
+}

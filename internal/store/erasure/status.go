@@ -94,6 +94,7 @@ func (c *Cluster) Poll(ctx context.Context) {
 		case !c.placement.isMember(name) && time.Since(node.lastSeenAt) > formerMemberExpiry:
 			node.holder.Streams.CloseAll()
 			delete(c.nodes, name)
+			c.shares.forgetNode(name)
 		case !node.isPolling && (!node.isUp || len(c.confirmedShards) < topology.ShardCount || c.pollRound%roundsPerPoll == 0):
 			node.isPolling = true
 			c.polls.Go(func() { c.pollNode(ctx, node, statusRequest{c.LocalName, topology.LocalAddress, c.incarnation}) })
@@ -116,6 +117,7 @@ func (c *Cluster) pollNode(ctx context.Context, node *nodeState, request statusR
 	if err == nil {
 		if status.Incarnation != node.status.Incarnation {
 			node.avoidedUntil = time.Time{}
+			c.shares.forgetNode(node.holder.Name)
 		}
 		if !node.isUp || status.Incarnation != node.status.Incarnation || status.DamageCount != node.status.DamageCount {
 			c.version++

@@ -15,7 +15,7 @@ import (
 
 const (
 	maxWriteAttempts  = 4
-	slowCheckInterval = 50 * time.Millisecond
+	slowCheckInterval = 10 * time.Millisecond
 	// slowDelayPerByte is the part of a piece's latency that does not count toward slowness. It equals 50 MB/s.
 	slowDelayPerByte = 20 * time.Nanosecond
 )
@@ -86,15 +86,20 @@ func (s *Shard) writePieces(ctx context.Context, allocated *allocation, pieces [
 		})
 	}
 	sizeDelay := time.Duration(allocated.extent.Length()) * slowDelayPerByte
-	slowTimer := time.NewTimer(sizeDelay + slowCheckInterval)
+	slowTimer := time.NewTimer(sizeDelay + s.cluster.MinSlowDelay/minEarlyDelayDivisor)
 	defer slowTimer.Stop()
 	pending := slices.Clone(allocated.Fragments)
+	latencies := make([]pieceLatency, 0, len(pending))
 	for len(pending) > 0 {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-slowTimer.C:
 			if s.cluster.avoidSlowNode(pending, time.Since(startTime)-sizeDelay) {
+				for _, stored := range pending {
+					latencies = append(latencies, pieceLatency{stored.Node, time.Since(startTime)})
+				}
+				s.cluster.shares.recordStripe(time.Now(), latencies)
 				return errSlowWrite
 			}
 			slowTimer.Reset(slowCheckInterval)
@@ -107,10 +112,12 @@ func (s *Shard) writePieces(ctx context.Context, allocated *allocation, pieces [
 				return finished.err
 			}
 			s.cluster.recordLatency(stored.Node, time.Since(startTime)-sizeDelay)
+			latencies = append(latencies, pieceLatency{stored.Node, time.Since(startTime)})
 			index := slices.Index(pending, stored)
 			pending = slices.Delete(pending, index, index+1)
 		}
 	}
+	s.cluster.shares.recordStripe(time.Now(), latencies)
 	return nil
 }
 
