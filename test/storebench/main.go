@@ -163,6 +163,9 @@ func (b benchmark) holdCluster() error {
 		urls = append(urls, node.APIURL)
 	}
 	b.Agents[0].Stop()
+	for b.Coordinators[0].Client.DecommissionHost(b.ctx, b.Agents[0].Host) != nil && b.ctx.Err() == nil { // It fails until the host counts as silent.
+		time.Sleep(time.Second)
+	}
 	fmt.Printf("retrace-sim run SCENARIO --coordinator-addresses %s --api-urls %s\n", strings.Join(addresses, ","), strings.Join(urls, ","))
 	<-b.ctx.Done()
 	return nil
