@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -9,8 +11,10 @@ type metrics struct {
 	writeSeconds                                             prometheus.Histogram
 	writtenBytes, writeFailures, repairedBytes, corruptBytes prometheus.Counter
 	stripeBytes, repeatedStripes, degradedReads              prometheus.Counter
-	listedFragments                                          prometheus.Counter
-	writableNodes                                            prometheus.Gauge
+	// These sum the time of the phases of a write.
+	encodeSeconds, stripeSeconds, orderSeconds, packSeconds prometheus.Counter
+	listedFragments                                         prometheus.Counter
+	writableNodes                                           prometheus.Gauge
 	// These have the label "shard".
 	storedBytes, missingBytes, degradedBytes, unreadableBytes, lostBytes, unexportedBytes, full *prometheus.GaugeVec
 }
@@ -24,7 +28,14 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	newShardGauge := func(name, help string) *prometheus.GaugeVec {
 		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + name, Help: help}, []string{"shard"})
 	}
+	phaseSeconds := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: prefix + "write_phase_seconds_total", Help: "Time of segment writes: to encode, to write the fragments, to wait for earlier segments, and to write the pack.",
+	}, []string{"phase"})
 	return &metrics{
+		encodeSeconds: phaseSeconds.WithLabelValues("encode"),
+		stripeSeconds: phaseSeconds.WithLabelValues("fragments"),
+		orderSeconds:  phaseSeconds.WithLabelValues("order"),
+		packSeconds:   phaseSeconds.WithLabelValues("pack"),
 		writeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "write_seconds", Help: "Time to make a segment durable.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15),
 		}),
@@ -51,4 +62,13 @@ func (m *metrics) deleteShard(label string) {
 	for _, gauge := range []*prometheus.GaugeVec{m.storedBytes, m.missingBytes, m.degradedBytes, m.unreadableBytes, m.lostBytes, m.unexportedBytes, m.full} {
 		gauge.DeleteLabelValues(label)
 	}
+}
+
+// phaseTimer is the start of the current phase of a write.
+type phaseTimer struct{ startTime time.Time }
+
+func (t *phaseTimer) endPhase(seconds prometheus.Counter) {
+	now := time.Now()
+	seconds.Add(now.Sub(t.startTime).Seconds())
+	t.startTime = now
 }

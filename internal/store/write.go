@@ -23,21 +23,25 @@ const minStripeBytes = 12 << 10
 // must be committed. The builder must not be empty, and may be reset once Write has returned.
 func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segment.Builder) (_ []byte, err error) {
 	startTime := time.Now()
+	timer := phaseTimer{startTime}
 	s.allocator.startSequence(term, sequence)
 	budget := carryBudget{term: term, sequence: sequence}
 	defer budget.releasePermit()
 	encoded := builder.GetEncoded()
 	if encoded == nil {
-		encoded, err = s.encodeSegment(ctx, term, sequence, builder, &budget)
+		encoded, err = s.encodeSegment(ctx, term, sequence, builder, &budget, &timer)
+		timer.endPhase(s.node.metrics.encodeSeconds)
 	}
 	if err == nil {
 		err = s.allocator.assignLocation(ctx, term, sequence, encoded)
+		timer.endPhase(s.node.metrics.orderSeconds)
 	}
 	if err == nil {
 		err = s.node.CheckLocation()
 	}
 	if err == nil {
 		err = s.backend.Write(ctx, encoded)
+		timer.endPhase(s.node.metrics.packSeconds)
 	}
 	if err != nil {
 		s.node.metrics.writeFailures.Inc()
@@ -52,7 +56,9 @@ func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segme
 }
 
 // encodeSegment first makes the segment's stripe durable, if it gets one. Otherwise the span data stays in the segment.
-func (s *Shard) encodeSegment(ctx context.Context, term, sequence uint64, builder *segment.Builder, budget *carryBudget) (_ *segment.Segment, err error) {
+func (s *Shard) encodeSegment(
+	ctx context.Context, term, sequence uint64, builder *segment.Builder, budget *carryBudget, timer *phaseTimer,
+) (_ *segment.Segment, err error) {
 	s.discardDeletedTraces(builder)
 	var retainedPack catalog.PackID
 	if sequence != importSequence {
@@ -65,7 +71,10 @@ func (s *Shard) encodeSegment(ctx context.Context, term, sequence uint64, builde
 	var layout catalog.Layout
 	compress := !s.node.config.DisableCompression
 	if s.node.bucket == nil && !s.node.config.DisableErasureCoding && builder.CountPayloadBytes() >= minStripeBytes && s.blobs.CanWrite() {
-		stripe, layout = s.blobs.WriteStripe(ctx, term, builder.EncodePayloads(compress))
+		payloads := builder.EncodePayloads(compress)
+		timer.endPhase(s.node.metrics.encodeSeconds)
+		stripe, layout = s.blobs.WriteStripe(ctx, term, payloads)
+		timer.endPhase(s.node.metrics.stripeSeconds)
 	}
 	encoded := builder.EncodeWithStripe(compress, stripe)
 	encoded.Commit.Layout, encoded.Commit.RetainedPack = layout, retainedPack
