@@ -75,6 +75,10 @@ func (p *propagator) Extract(ctx context.Context, carrier propagation.TextMapCar
 		}
 	}
 	value := remote.TraceState().Get(breadcrumb.TraceStateKey)
+	if callerSpan, found := breadcrumb.FindCallerSpan(value); found && remote.IsRemote() && !remote.IsSampled() && callerSpan != remote.SpanID() {
+		remote = remote.WithSpanID(callerSpan)
+		ctx = trace.ContextWithSpanContext(ctx, remote)
+	}
 	if breadcrumb.IsUnsampled(value) {
 		remote = remote.WithTraceFlags(remote.TraceFlags().WithSampled(false))
 		ctx = trace.ContextWithSpanContext(ctx, remote)

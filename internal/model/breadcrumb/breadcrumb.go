@@ -161,6 +161,14 @@ func RemoveFromHeaders(headers map[string][]string, name string) {
 // says that its sampler had refused the trace.
 func IsUnsampled(value string) bool { return strings.HasSuffix(value, unsampledSuffix) }
 
+// FindCallerSpan returns the span that sent a version 2 value, of any cluster. If the request is unsampled, that is the nearest
+// recorded ancestor: a proxy that replaces the parent and passes the value on records nothing, or else it would set the sampled flag.
+func FindCallerSpan(value string) (id [8]byte, found bool) {
+	text := []byte(value[:min(len(value), hostOffset+1)])
+	found = hasExactForm(text) && text[0] == '2' && decodeID(&id, text[spanOffset:callOffset-1])
+	return id, found && id != [8]byte{}
+}
+
 // FindHost returns the host of this cluster that a whole tracestate header names in any form, or zero.
 func (key *Key) FindHost(traceState []byte) model.HostKey {
 	value := FindValue(traceState)

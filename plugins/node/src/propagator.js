@@ -14,6 +14,17 @@ const UNSAMPLED_SUFFIX = ':u';
 const KEPT_SUFFIX = ':k';
 const MEMBER_PATTERN = new RegExp(`(?:^|,)\\s*${TRACE_STATE_KEY}=[^,]*`, 'g');
 const VALUE_PATTERN = new RegExp(`(?:^|,)\\s*${TRACE_STATE_KEY}=([!-+\\--~]{1,256})`);
+const CALLER_SPAN_PATTERN = /^2:(?!0{16})([0-9a-f]{16}):/;
+
+/**
+ * A proxy may replace the parent of an unsampled request by a span that it does not record.
+ * @param {import('@opentelemetry/api').SpanContext} parent
+ * @param {string} breadcrumb
+ */
+function findRecordedParentID(parent, breadcrumb) {
+  if (parent.traceFlags & TraceFlags.SAMPLED) return parent.spanId;
+  return CALLER_SPAN_PATTERN.exec(breadcrumb)?.[1] ?? parent.spanId;
+}
 
 /** @param {string} header */
 function removeMember(header) {
@@ -129,6 +140,7 @@ class BreadcrumbPropagator {
     /** @type {import('./visits').RemoteContext} */
     const remote = {
       ...parent,
+      spanId: findRecordedParentID(parent, breadcrumb),
       traceFlags: breadcrumb.endsWith(UNSAMPLED_SUFFIX) ? parent.traceFlags & ~TraceFlags.SAMPLED : parent.traceFlags,
       traceState: traceState?.serialize() ? traceState : undefined,
       [BREADCRUMB]: VALUE_PATTERN.test(readHeader()) ? breadcrumb + KEPT_SUFFIX : breadcrumb,

@@ -20,6 +20,7 @@ _MAX_HEADER_LENGTH = 512
 _UNSAMPLED_SUFFIX = ":u"
 _KEPT_SUFFIX = ":k"
 _MEMBER_PATTERN = re.compile(rf"(?:^|,)\s*{TRACE_STATE_KEY}=([!-+\--~]{{0,256}})[^,]*")
+_CALLER_SPAN_PATTERN = re.compile("2:(?!0{16})([0-9a-f]{16}):")
 # True while the delegate of a BreadcrumbPropagator injects.
 _is_delegating = ContextVar("retrace_is_delegating", default=False)
 
@@ -83,9 +84,10 @@ class BreadcrumbPropagator(TextMapPropagator):
         context = self._delegate.extract(carrier, context, _TraceStateOverride(getter, other_members))
         parent = trace.get_current_span(context).get_span_context()
         if parent.is_remote:
-            if member[1].endswith(_UNSAMPLED_SUFFIX):
+            span_id = _find_recorded_parent_id(parent, member[1])
+            if span_id != parent.span_id or member[1].endswith(_UNSAMPLED_SUFFIX):
                 flags = TraceFlags(parent.trace_flags & ~TraceFlags.SAMPLED)
-                parent = SpanContext(parent.trace_id, parent.span_id, True, flags, parent.trace_state)
+                parent = SpanContext(parent.trace_id, span_id, True, flags, parent.trace_state)
                 context = trace.set_span_in_context(NonRecordingSpan(parent), context)
             with suppress(Exception):  # A read-only subclass of dict may raise any type.
                 _replace_trace_state(carrier, other_members)
@@ -105,6 +107,12 @@ class BreadcrumbPropagator(TextMapPropagator):
             return False
         host, port = _get_address(getattr(span, "attributes", {}))
         return bool(host and (pattern.search(host) or pattern.search(f"{host}:{port}")))
+
+
+def _find_recorded_parent_id(parent: SpanContext, breadcrumb: str) -> int:
+    """A proxy may replace the parent of an unsampled request by a span that it does not record."""
+    caller_span = None if parent.trace_flags.sampled else _CALLER_SPAN_PATTERN.match(breadcrumb)
+    return int(caller_span[1], 16) if caller_span else parent.span_id
 
 
 def _get_address(attributes: Mapping[str, object]) -> tuple[str, object]:

@@ -31,6 +31,7 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   private static final int SAMPLED_FLAG = 1;
   private static final String UNSAMPLED_SUFFIX = ":u";
   private static final String KEPT_SUFFIX = ":k";
+  private static final Pattern CALLER_SPAN = Pattern.compile("2:(?!0{16})([0-9a-f]{16}):");
   private static final Pattern MEMBER =
       Pattern.compile("(?:^|,)\\s*" + TRACE_STATE_KEY + "=([!-+\\--~]{0,254})[^,]*");
   private static final AttributeKey<String> ADDRESS = AttributeKey.stringKey("server.address");
@@ -212,10 +213,19 @@ final class BreadcrumbPropagator implements TextMapPropagator {
         Span.wrap(
             SpanContext.createFromRemoteParent(
                 parent.getTraceId(),
-                parent.getSpanId(),
+                findRecordedParentId(parent, breadcrumb),
                 TraceFlags.fromByte((byte) (parent.getTraceFlags().asByte() & ~clearedFlags)),
                 parent.getTraceState().toBuilder()
                     .put(TRACE_STATE_KEY, isRemoved ? breadcrumb : breadcrumb + KEPT_SUFFIX)
                     .build())));
+  }
+
+  /** A proxy may replace the parent of an unsampled request by a span that it does not record. */
+  private static String findRecordedParentId(SpanContext parent, String breadcrumb) {
+    if (parent.isSampled() || breadcrumb.startsWith(parent.getSpanId(), "2:".length())) {
+      return parent.getSpanId();
+    }
+    Matcher callerSpan = CALLER_SPAN.matcher(breadcrumb);
+    return callerSpan.lookingAt() ? callerSpan.group(1) : parent.getSpanId();
   }
 }
