@@ -57,3 +57,12 @@ func TestWebUIExplainsEmptyOperationSearch(t *testing.T) {
 	tab.OpenURL(proxy.url + "/?service=web&operation=SELECT")
 	tab.WaitForText(".empty", "only entry spans")
 }
+
+func TestWebUISaysThatASearchTimedOut(t *testing.T) {
+	tab := startParallelBrowser(t)
+	proxy := startOverrideProxy(t, newFakeBackend())
+	proxy.setJSON("/api/v1/traces", map[string]any{"traces": []any{}, "timed_out": true, "covered_from": time.Now(), "next_page_token": "token"})
+	tab.OpenURL(proxy.url)
+	tab.WaitForText(".notice.warning", "It has read the traces since")
+	tab.WaitForText(".next-page", "Next page")
+}

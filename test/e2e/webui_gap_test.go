@@ -1,8 +1,12 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster/testserver/browser"
 )
 
@@ -33,4 +37,18 @@ func TestWebUIAndCLISeparateAGapFromAnUnverifiedHost(t *testing.T) {
 	tab.OpenURL(apiURL)
 	tab.WaitForText("tr:has([href$='"+wholeID.String()+"'])", "no gap")
 	tab.CheckLayout("search-gaps")
+	for gap, expectedID := range map[string]client.TraceID{client.GapNone: wholeID, client.GapSuspected: partialID} {
+		tab.SetValue("[name=gap]", gap)
+		tab.ClickElement(".filters button")
+		tab.WaitUntil(fmt.Sprintf(`location.search === '?gap=%s' && [...document.querySelectorAll('td .identifier')].map((id) => id.textContent).join() === '%s'`, gap, expectedID))
+	}
+
+	tab.OpenURL(apiURL)
+	tab.SendKeys("[name=q]", `{ name = "middle" }`+kb.Enter)
+	tab.WaitForText(".matched-span", "middle")
+	tab.CheckLayout("search-traceql")
+	tab.ClickElement(".matched-span a")
+	tab.WaitForText(".details h2", "middle")
+	tab.OpenURL(apiURL + "/?q=%7B+name+%3D+%7D")
+	tab.WaitForText(".notice.error", "column 10")
 }

@@ -73,8 +73,9 @@ interface Summary {
   root_name?: string;
   services: string[];
   trigger_names: string[];
+  matched_spans?: { span_id: string; name: string; service: string; duration_ms: number }[];
 }
-interface ResultPage { traces: Summary[]; next_page_token?: string; possible_matches?: string[] }
+interface ResultPage { traces: Summary[]; next_page_token?: string; timed_out?: boolean; covered_from?: string }
 
 interface CoordinatorStatus {
   name: string; address: string; zone?: string; reachable: boolean; ready: boolean; reason?: string; version: string; settings_revision: number;

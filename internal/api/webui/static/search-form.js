@@ -9,10 +9,10 @@ const RANGE_LABELS = {
   '': 'Any time', '1m': 'Last minute', '5m': 'Last 5 minutes', '15m': 'Last 15 minutes', '30m': 'Last 30 minutes', '60m': 'Last hour',
   '360m': 'Last 6 hours', '1440m': 'Last 24 hours', custom: 'Custom',
 };
-const STATUS_LABELS = {
-  '': 'Any status', complete: 'Complete', incomplete: 'Incomplete', confirmed_loss: 'Incomplete: confirmed loss',
-  unverified: 'Incomplete: unverified', collecting: 'Collecting',
-};
+const STATUS_LABELS = { '': 'Any status', complete: 'Complete', incomplete: 'Incomplete', collecting: 'Collecting' };
+/** The values that only the links of earlier releases have. */
+const EARLIER_STATUS_LABELS = { confirmed_loss: 'Incomplete: confirmed loss', unverified: 'Incomplete: no confirmed loss' };
+const GAP_LABELS = { '': 'Any', none: 'No gap', suspected: 'Suspected gap', confirmed: 'Confirmed loss' };
 const TIME_BOUNDS = ['from', 'to'];
 /** @type {Record<string, number>} */
 const MILLISECONDS_BY_UNIT = { s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
@@ -34,7 +34,7 @@ function getRange(fields) {
  */
 export function buildQuery(fields) {
   const query = new URLSearchParams([...fields].filter(([name]) => name !== 'range').flatMap(([name, value]) =>
-    (name === 'status' && (value === 'confirmed_loss' || value === 'unverified')
+    (name === 'status' && Object.hasOwn(EARLIER_STATUS_LABELS, value)
       ? [[name, 'incomplete'], ['confirmed_loss', String(value === 'confirmed_loss')]] : [[name, value]])));
   const range = getRange(fields);
   if (range === '' || range === 'custom') return query;
@@ -45,11 +45,11 @@ export function buildQuery(fields) {
   return query;
 }
 
-/** Returns the repeated values and confirmed_loss, which have no permanent control. @param {URLSearchParams} fields */
+/** Returns the repeated values, confirmed_loss and read_time, which have no permanent control. @param {URLSearchParams} fields */
 function listExtraFields(fields) {
   const names = [...fields.keys()];
   return [...fields].filter(([name], index) =>
-    name === 'confirmed_loss' || (['trigger', 'service', 'attribute'].includes(name) && names.indexOf(name) < index));
+    name === 'confirmed_loss' || name === 'read_time' || (['trigger', 'service', 'attribute'].includes(name) && names.indexOf(name) < index));
 }
 
 /** Returns the value of a datetime-local input. @param {string | null} text */
@@ -107,14 +107,16 @@ export function showSearchForm(container, fields) {
   const [service, operation] = [createInput('service', 'Any service'), createInput('operation', 'Any operation')];
   const range = getRange(fields);
   const controlByLabel = {
+    TraceQL: createInput('q', '{ resource.service.name = "payments" && duration > 1s }'),
     Triggered: createSelect({ name: 'range' }, Object.hasOwn(RANGE_LABELS, range) ? RANGE_LABELS : { ...RANGE_LABELS, [range]: `Last ${range}` }, range),
     [`From (${TIME_ZONE})`]: createTimeInput('from'),
     [`To (${TIME_ZONE})`]: createTimeInput('to'),
     Service: service,
     'Operation of the service': operation,
     'Trigger name': createInput('trigger', 'Any trigger'),
-    'Indexed attribute': createInput('attribute', 'payment.id=42'),
-    Status: createChoice('status', STATUS_LABELS),
+    Attribute: createInput('attribute', 'payment.id=42'),
+    Status: createChoice('status', { ...STATUS_LABELS, ...Object.hasOwn(EARLIER_STATUS_LABELS, fields.get('status') ?? '') && EARLIER_STATUS_LABELS }),
+    Gap: createChoice('gap', GAP_LABELS),
     Errors: createChoice('has_error', { '': 'Any', true: 'With errors' }),
     'Min duration': createInput('min_duration', '250 ms'),
     'Max duration': createInput('max_duration', '5 s'),

@@ -9,6 +9,7 @@ import { buildQuery, showSearchForm } from './search-form.js';
 import { createTable } from './table.js';
 
 const REFRESH_INTERVAL_MS = 5000;
+const MAX_SHOWN_SPAN_COUNT = 3;
 const OPERATION_HINT = ' A search by operation covers only entry spans: root, server and consumer spans, and those with a remote parent.'
   + ' For another span, search by its service and filter the trace.';
 
@@ -32,6 +33,9 @@ function createTraceLink(trace) {
     createElement('a.trace-link', { href: `/traces/${trace.trace_id}` }, formatRootName(trace) || 'No root span'),
     trace.has_error && createBadge('error', 'error'),
     createElement('div.identifier', {}, trace.trace_id),
+    trace.matched_spans?.slice(0, MAX_SHOWN_SPAN_COUNT).map((span) => createElement('div.matched-span', {},
+      createElement('a', { href: `/traces/${trace.trace_id}?${new URLSearchParams({ span: span.span_id })}` }, `${span.service}: ${span.name}`),
+      createElement('span.muted', {}, ` ${formatDuration(span.duration_ms)}`))),
   ];
 }
 
@@ -41,14 +45,14 @@ function createUnverifiedNote({ status, gap }) {
 }
 
 /** @param {ResultPage} page @param {URLSearchParams} fields */
-function createResults({ traces, next_page_token: nextToken, possible_matches: possibleIDs }, fields) {
+function createResults({ traces, next_page_token: nextToken, timed_out: isTimedOut, covered_from: coveredFrom }, fields) {
   const nextFields = new URLSearchParams(fields);
   nextFields.set('page_token', nextToken ?? '');
   const columns = traces[0]?.span_duration_ms === undefined ? RESULT_COLUMNS : RESULT_COLUMNS.toSpliced(1, 0, SPAN_DURATION_COLUMN);
   const emptyText = nextToken ? 'No match among the traces that the search has read so far.' : 'No stored trace matches. Retrace stores only the requests that were triggered.';
   return [
-    possibleIDs && createNotice('warning', 'These traces have too many distinct values to index them all, and may match',
-      possibleIDs.map((id) => createElement('div', {}, createElement('a', { href: `/traces/${id}` }, id)))),
+    isTimedOut && createNotice('warning', 'The search stopped at its time limit, so further traces may match',
+      coveredFrom && `It has read the traces since ${formatTime(coveredFrom)}. `, 'The next page continues it.'),
     traces.length > 0
       ? [createDurationPlot(traces), createElement('section.card', {}, createTable(columns, traces))]
       : createElement('p.card.empty', {}, emptyText, fields.get('operation') && OPERATION_HINT),
