@@ -1,9 +1,12 @@
 package shmqueue
 
-import "github.com/dalmora-pay/retrace/internal/model"
+import (
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
+)
 
 const (
-	assemblyGrowthFactor = 10
+	assemblyGrowthFactor = 3
 	// firstAssemblyBytes is the initial capacity of an assembly. One such buffer is kept for the next span.
 	firstAssemblyBytes = 8 * maxPayloadBytes
 )
@@ -62,7 +65,10 @@ func (a *assembler) appendFragment(current *assembly, fragment []byte) bool {
 		if heldBytes > a.maxAssembledBytes && !a.memory.CanAllocate(capacity) {
 			return false
 		}
-		current.data, a.heldBytes = append(make([]byte, 0, capacity), current.data...), heldBytes
+		grown := append(bufferpool.Bytes.Get(capacity), current.data...)
+		a.discardAssembly(current)
+		current.data = grown
+		a.heldBytes += cap(grown)
 	}
 	current.data = append(current.data, fragment...)
 	return true
@@ -71,6 +77,8 @@ func (a *assembler) appendFragment(current *assembly, fragment []byte) bool {
 func (a *assembler) discardAssembly(current *assembly) {
 	if cap(current.data) == firstAssemblyBytes {
 		a.spare = current.data[:0]
+	} else {
+		bufferpool.Bytes.Put(current.data)
 	}
 	a.heldBytes -= cap(current.data)
 	*current = assembly{}

@@ -1,5 +1,7 @@
 package shmqueue
 
+import "bytes"
+
 // Handover is the read state that a Server keeps in its heap. The next Server needs it to lose no record.
 type Handover struct {
 	PartialSpans []PartialSpan `json:"partial_spans"`
@@ -19,7 +21,7 @@ func (s *Server) GetHandover() *Handover { return &s.handover }
 func (handover *Handover) addAssemblies(q *queueReader) {
 	for index := range q.subqueues {
 		if current := q.subqueues[index].assembly; current.data != nil || current.isDropped {
-			handover.PartialSpans = append(handover.PartialSpans, PartialSpan{q.id, index, current.data, current.isDropped})
+			handover.PartialSpans = append(handover.PartialSpans, PartialSpan{q.id, index, bytes.Clone(current.data), current.isDropped})
 		}
 	}
 }

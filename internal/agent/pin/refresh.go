@@ -3,7 +3,7 @@ package pin
 import (
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/encoding/codec"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
@@ -65,7 +65,7 @@ func (t *Table) refreshPin(index uint32) {
 	if t.addOmittedTerms(); !pinned.hasAny(slotStale) {
 		return
 	}
-	t.report.Data = codec.ResetScratch(t.report.Data) // The read may need the memory of a large span.
+	t.report.Data = bufferpool.ReleaseScratch(t.report.Data) // The read may need the memory of a large span.
 	isPartial, deadline := true, time.Time{}
 	for remainingBytes := maxReadBytes; isPartial && remainingBytes > 0; {
 		stepBytes, startBytes := min(remainingBytes, max(maxReadBytes-remainingBytes, firstStepBytes)), x.spanBytes

@@ -6,8 +6,8 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
-	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
@@ -165,7 +165,7 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 		Visits: report.Visits[:0], Calls: report.Calls[:0], Hints: x.hints,
 		StartUnixNano: x.interval.StartUnixNano, EndUnixNano: x.interval.EndUnixNano, Terms: x.terms,
 		ReleasedOffset: uint64(x.releasedOffset), EndOffset: uint64(x.endOffset), DataOffset: uint64(x.releasedOffset),
-		Data: codec.ResetScratch(report.Data), ShardTime: t.Input.GetShardTime(x.traceID),
+		Data: bufferpool.ReleaseScratch(report.Data), ShardTime: t.Input.GetShardTime(x.traceID),
 	}
 	x.breadcrumbs.FillReport(report, x.exactSpanCount, t.Input.HasReceivedPluginSpans())
 	if startedAt := x.earliestActivityAt; startedAt != 0 {
@@ -206,7 +206,7 @@ func (t *Table) attachData(index uint32, fetch bool) bool {
 		}
 		t.PrepareToCopy(int(stored.sizeBytes))
 		var isValid bool
-		if report.Data, isValid = t.appendBlock(report.Data, stored); !isValid {
+		if report.Data, isValid = t.appendBlock(bufferpool.GrowScratch(report.Data, int(stored.sizeBytes)), stored); !isValid {
 			report.Data = report.Data[:0]
 			if t.loadPin(index) { // The current state may be that of an aborted transaction.
 				t.removeDamagedBlocks(index, t.findDamagedBlocks(), model.ReportPinCapacity)

@@ -12,10 +12,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
-	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/block"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
@@ -326,14 +326,16 @@ func (x *transaction) rememberSpan(span *ring.Span) bool {
 	return true
 }
 
-func (x *transaction) flushBlock() { x.storeBlock(x.encoder.AppendBlock(x.block)) }
+func (x *transaction) flushBlock() {
+	if x.encoder.Len() > 0 {
+		x.storeBlock(x.encoder.AppendBlock(bufferpool.GrowScratch(x.block, x.encoder.GetMaxBlockBytes())))
+	}
+}
 
 // storeBlock adds a block, which was appended to x.block, to the pin's stream.
 func (x *transaction) storeBlock(encoded []byte) {
-	if x.block = codec.ResetScratch(encoded); len(encoded) == 0 {
-		return
-	}
 	reference := x.arena.Write(encoded, x.getPriority(arena.Bulk))
+	x.block = bufferpool.ReleaseScratch(encoded)
 	if reference == 0 {
 		x.flags |= model.ReportPinCapacity
 		return

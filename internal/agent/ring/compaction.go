@@ -5,8 +5,8 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
-	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
@@ -181,7 +181,7 @@ func (s *compactor) appendEntry(record *recordHeader, source, previousSource uin
 	} else {
 		s.block = binary.AppendUvarint(binary.AppendUvarint(s.block, descriptor|entryHasSource), source)
 	}
-	s.block = append(s.block, span...)
+	s.block = append(bufferpool.GrowScratch(s.block, len(span)), span...)
 }
 
 // flushBlock commits the block and then its fragments.
@@ -197,6 +197,7 @@ func (r *Ring) flushBlock() {
 		s.fragments[index].blockPosition = blockPosition
 		r.appendFragment(&s.fragments[index])
 	}
-	s.block, s.compressor.output = codec.ResetScratch(s.block), codec.ResetScratch(s.compressor.output)
+	s.block = bufferpool.ReleaseScratch(s.block)
+	s.compressor.output = bufferpool.ReleaseScratch(s.compressor.output)
 	s.fragments, s.encodedBreadcrumbs, s.stagedBytes = s.fragments[:0], s.encodedBreadcrumbs[:0], 0
 }

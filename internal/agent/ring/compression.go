@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/compression"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 // Compression selects when the ring compresses spans. It implements pflag.Value. It may change between restarts.
@@ -97,7 +98,8 @@ func (c *compressor) compressBlock(block []byte, entryBytes int) (frameKind, []b
 		return frameRawBlock, block
 	}
 	var isCompressed bool
-	c.output, isCompressed = compression.Append(c.output[:0], block)
+	c.output = bufferpool.GrowScratch(c.output[:0], compression.GetMaxOutputBytes(len(block)))
+	c.output, isCompressed = compression.Append(c.output, block)
 	isSmall := isCompressed && isWorthDecoding(len(block)-len(c.output), entryBytes)
 	if c.recordResult(isSmall); !isSmall {
 		return frameRawBlock, block

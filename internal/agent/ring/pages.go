@@ -5,6 +5,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
@@ -87,9 +88,7 @@ func (l *pagedLog) readBytes(position uint64, length int, scratch *[]byte) []byt
 	if data := l.getBytesFrom(position); len(data) >= length {
 		return data[:length]
 	}
-	if cap(*scratch) < length {
-		*scratch = make([]byte, length+min(length/4, pageBytes))
-	}
+	*scratch = bufferpool.GrowScratch((*scratch)[:0], length)
 	l.copyBytes((*scratch)[:length], position)
 	return (*scratch)[:length]
 }

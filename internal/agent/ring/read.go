@@ -10,6 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/encoding/compression/fieldcodec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 // Span is a span that the ring holds.
@@ -100,7 +101,7 @@ func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, maxBytes int, 
 }
 
 func (reader *traceReader) releaseLargeBuffers() {
-	reader.blockScratch, reader.span.Data = codec.ResetScratch(reader.blockScratch), nil
+	reader.blockScratch, reader.span.Data = bufferpool.ReleaseScratch(reader.blockScratch), nil
 	if codec.ResetScratch(reader.decompressed) == nil {
 		reader.decompressed, reader.blockPosition = nil, 0
 	}

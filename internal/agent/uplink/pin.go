@@ -7,6 +7,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
@@ -72,10 +73,11 @@ func (c *connection) appendReportLocked(channel wire.ChannelID, report *model.Re
 func (c *connection) answerFetchLocked(channel wire.ChannelID, request *model.PinRequest) int {
 	u := c.uplink
 	request.Credit = min(request.Credit, uint32(u.getBacklogLimitLocked()))
-	answer := wire.AppendReport(u.message[:0], u.buffer.Pin(request))
+	report := u.buffer.Pin(request)
+	answer := wire.AppendReport(bufferpool.GrowScratch(u.message[:0], len(report.Data)+maxAnswerBytes), report)
 	u.path.byteCount += len(answer)
 	session{c, channel}.send(wire.Bulk, answer)
-	u.message = codec.ResetScratch(answer)
+	u.message = bufferpool.ReleaseScratch(answer)
 	return len(answer)
 }
 

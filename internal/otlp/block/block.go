@@ -22,6 +22,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/encoding/compression"
 	"github.com/dalmora-pay/retrace/internal/encoding/compression/fieldcodec"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
@@ -69,7 +70,7 @@ func (e *Encoder) AddSpan(source *otlp.Source, span []byte) {
 	if e.Len() <= fieldcodec.MaxBytes {
 		e.spans = append(e.spans, spanRange{len(e.entries), len(e.entries) + len(span)})
 	}
-	e.entries = append(e.entries, span...)
+	e.entries = append(bufferpool.GrowScratch(e.entries, len(span)), span...)
 }
 
 // AddEncodedSpan records the source of the next span in the sequence that AppendEncodedBlock will take. A block cannot mix it
@@ -90,6 +91,9 @@ func (e *Encoder) AddEncodedSpan(source *otlp.Source) {
 
 // Len returns the uncompressed size of the current block in bytes.
 func (e *Encoder) Len() int { return max(len(e.entries)-fieldcodec.PaddingBytes, 0) }
+
+// GetMaxBlockBytes bounds what AppendBlock appends.
+func (e *Encoder) GetMaxBlockBytes() int { return 1 + binary.MaxVarintLen64 + e.Len() }
 
 // AppendBlock appends the current block to dst and starts a new one. It appends nothing if the block has no span.
 func (e *Encoder) AppendBlock(dst []byte) []byte {
@@ -120,17 +124,19 @@ func (e *Encoder) AppendEncodedBlock(dst, spans []byte) []byte {
 // finishBlock appends a block. literalBytes is the part of content that MinLZ may shorten.
 func (e *Encoder) finishBlock(dst []byte, tag byte, content []byte, literalBytes int) []byte {
 	if literalBytes >= MinCompressionBytes {
-		compressed, isCompressed := compression.Append(e.compressed, content)
-		e.compressed = codec.ResetScratch(compressed)
-		if isCompressed {
+		var isCompressed bool
+		e.compressed = bufferpool.GrowScratch(e.compressed, compression.GetMaxOutputBytes(len(content)))
+		if e.compressed, isCompressed = compression.Append(e.compressed, content); isCompressed {
 			tag |= flagMinLZ
-			content = compressed
+			content = e.compressed
 		}
 	}
-	e.entries = codec.ResetScratch(e.entries)
+	dst = codec.AppendBytes(append(dst, tag), content)
+	e.compressed = bufferpool.ReleaseScratch(e.compressed)
+	e.entries = bufferpool.ReleaseScratch(e.entries)
 	e.runs = e.runs[:0]
 	e.spans = e.spans[:0]
-	return codec.AppendBytes(append(dst, tag), content)
+	return dst
 }
 
 // encodeSources sets e.content to the part of version 3 that precedes the spans.

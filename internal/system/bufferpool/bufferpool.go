@@ -4,7 +4,7 @@ package bufferpool
 
 import "math/bits"
 
-// Capacities are the powers of two from 1<<minClass to 1<<maxClass.
+// Capacities are the powers of two from 1<<minClass to 1<<maxClass. Larger ones come from Bytes.
 const minClass, maxClass = 10, 19
 
 var pools = NewFreeLists(maxClass)
@@ -16,7 +16,7 @@ type Buffer struct{ Bytes []byte }
 func Get(capacity int) *Buffer {
 	class := max(bits.Len(uint(max(capacity, 1)-1)), minClass)
 	if class > maxClass {
-		return &Buffer{make([]byte, 0, capacity)}
+		return &Buffer{Bytes.Get(capacity)}
 	}
 	if buffer := pools[class].Get(); buffer != nil {
 		return buffer
@@ -35,7 +35,9 @@ func (b *Buffer) Grow(byteCount int) {
 
 // Release ends the use of b and its bytes.
 func (b *Buffer) Release() {
-	if cap(b.Bytes) <= 1<<maxClass {
-		pools[bits.Len(uint(cap(b.Bytes)))-1].Put(b)
+	if cap(b.Bytes) > 1<<maxClass {
+		Bytes.Put(b.Bytes)
+		return
 	}
+	pools[bits.Len(uint(cap(b.Bytes)))-1].Put(b)
 }

@@ -14,7 +14,7 @@ const (
 	maxCapacityRatio = 4
 )
 
-// Bytes is the SlicePool for segments, stripes and index files.
+// Bytes is the SlicePool for segments, stripes, index files and large spans.
 var Bytes = NewSlicePool[byte](false)
 
 // SlicePool is a FreeList for large slices of any type and of varying size.
