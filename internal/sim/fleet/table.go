@@ -148,7 +148,7 @@ func (t *table) printResources() {
 	}{
 		{"Cores: Retrace", readCounter(CounterNodeCPU)},
 		{"Cores: simulator", readCounter(CounterSimulatorCPU)},
-		{"Cores: kernel network stack and other processes", func(r *Record, period report.Interval) float64 {
+		{"Cores: kernel network stack, and other processes such as services with faults", func(r *Record, period report.Interval) float64 {
 			return max(0, r.getRate(CounterBusyCPU, period)-r.getRate(CounterNodeCPU, period)-r.getRate(CounterSimulatorCPU, period))
 		}},
 		{"Cores: waiting for disk", readCounter(CounterDiskWaitCPU)},

@@ -21,6 +21,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/service"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 	"github.com/dalmora-pay/retrace/sdk"
 )
@@ -72,6 +73,7 @@ type Generator struct {
 	stopping           sync.WaitGroup
 
 	submittedCount, acceptedCount, refusedCount atomic.Int64
+	childCPUTime                                atomic.Int64
 	droppedCount                                atomic.Int64
 
 	resultMutex sync.Mutex // Guards the remaining fields.
@@ -170,6 +172,11 @@ func (g *Generator) WaitForRetirement(ctx context.Context, host int) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// GetCPUTime returns the CPU time of this process and of the services' own processes. It may be called during Run.
+func (g *Generator) GetCPUTime() time.Duration {
+	return service.GetOwnCPUTime() + time.Duration(g.childCPUTime.Load())
 }
 
 // Progress counts the triggers so far.

@@ -45,8 +45,9 @@ func (o *observer) AddBatch(startTime, endTime time.Duration) func(time.Duration
 func (o *observer) AddDrops(recordCount int64) { o.droppedCount.Add(recordCount) }
 
 // RecordTick implements service.ChildObserver.
-func (o *observer) RecordTick(tickTime time.Duration, spanCount int64) {
+func (o *observer) RecordTick(tickTime time.Duration, spanCount int64, cpuTime time.Duration) {
 	now := o.getTime()
+	o.childCPUTime.Add(int64(cpuTime))
 	if o.host.Ingest.UsesQueue() && spanCount > 0 {
 		o.AddBatch(tickTime-o.options.Tick, tickTime)(0)
 	}

@@ -3,10 +3,10 @@ package runner
 import (
 	"context"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/sim/generator"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/soak"
@@ -15,11 +15,11 @@ import (
 const memorySampleInterval = 3 * time.Second
 
 // measureCPU returns the CPU seconds of the whole run and the mean cores at the peak.
-func (r *run) measureCPU(ctx context.Context) (seconds, peakCores report.CPU) {
+func (r *run) measureCPU(ctx context.Context, traffic *generator.Generator) (seconds, peakCores report.CPU) {
 	external := make([]cpuCounter, len(r.listMonitoredCoordinators()))
 	readAt := func(timeS float64) report.CPU {
 		r.clock.WaitUntil(ctx, scenario.ToDuration(timeS))
-		return r.readCPU(ctx, external)
+		return r.readCPU(ctx, traffic, external)
 	}
 	peak := report.FindPeak(r.scenario)
 	atStart, atPeakStart, atPeakEnd := readAt(-r.scenario.WarmupS), readAt(peak.StartS), readAt(peak.EndS)
@@ -29,13 +29,11 @@ func (r *run) measureCPU(ctx context.Context) (seconds, peakCores report.CPU) {
 	return readAt(r.scenario.GetEndTime().Seconds()).AddScaled(atStart, -1), peakCores
 }
 
-func (r *run) readCPU(ctx context.Context, external []cpuCounter) report.CPU {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+func (r *run) readCPU(ctx context.Context, traffic *generator.Generator, external []cpuCounter) report.CPU {
 	cpu := report.CPU{
 		Agents:       localcluster.GetUsage(r.cluster.Agents...).CPUSeconds,
 		Coordinators: localcluster.GetUsage(r.cluster.Coordinators...).CPUSeconds,
-		Generator:    time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+		Generator:    traffic.GetCPUTime().Seconds(),
 	}
 	for index, metrics := range r.scrapeMetrics(ctx, r.listMonitoredCoordinators(), pollTimeout) {
 		external[index].update(metrics) // A coordinator that is down keeps its last value.

@@ -237,7 +237,7 @@ func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator,
 	resources := &r.result.Resources
 	var running sync.WaitGroup
 	running.Go(func() { r.writeTraffic(ctx, traffic) })
-	running.Go(func() { resources.CPUSeconds, resources.PeakCores = r.measureCPU(ctx) })
+	running.Go(func() { resources.CPUSeconds, resources.PeakCores = r.measureCPU(ctx, traffic) })
 	running.Go(func() { r.sampleAgents(ctx) })
 	running.Go(func() { resources.CoordinatorPeakRSSBytes = r.sampleExternalMemory(ctx) })
 	running.Go(func() { r.injectFaults(ctx, traffic) })

@@ -23,7 +23,8 @@ const exitTimeout = 30 * time.Second
 // ChildObserver also learns when a Child has written each tick, which is later than the calls of its Recorder.
 type ChildObserver interface {
 	Observer
-	RecordTick(tickTime time.Duration, spanCount int64)
+	// RecordTick also gets the CPU time of the process since its preceding tick.
+	RecordTick(tickTime time.Duration, spanCount int64, cpuTime time.Duration)
 }
 
 // Child is a Process that runs ServeParent in a process of its own. Its Recorder sends each event to that process
@@ -131,9 +132,6 @@ func (c *Child) WaitForExit(timeout time.Duration) error {
 	}
 }
 
-// GetPID returns the process ID.
-func (c *Child) GetPID() int { return c.command.Process.Pid }
-
 func (c *Child) sendSignal(signal syscall.Signal) {
 	_ = c.command.Process.Signal(signal) // It fails only after the exit, which WaitForExit reports.
 }
@@ -199,6 +197,6 @@ func (c *Child) handleMessage(received *message, undelivered map[int64]func(time
 	case messageAnswer:
 		c.observer.RecordAnswer(received.Key, received.Answer, received.Start)
 	case messageTick:
-		c.observer.RecordTick(received.End, received.Number)
+		c.observer.RecordTick(received.End, received.Number, received.CPUTime)
 	}
 }

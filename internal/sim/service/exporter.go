@@ -19,7 +19,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -49,15 +48,15 @@ type exporter struct {
 	queue      chan []*batch
 	cancel     context.CancelFunc
 	sending    sync.WaitGroup
-	buffers    sync.Pool // Of *[]byte.
+	buffers    bufferPool
 
 	pendingCount atomic.Int64
 	// firstLoss is the earliest dropped batch that no request has reported yet.
 	firstLoss atomic.Pointer[batch]
 
 	// The remaining fields belong to the goroutine that calls the Recorder.
-	source         otlp.Source
-	spans          otlp.Builder // The open batch.
+	resource       []byte   // The fields of a ResourceSpans other than scope_spans.
+	spans          spanList // The open batch.
 	tick, interval time.Duration
 	nextExportTime time.Duration
 	startTime      time.Duration // The open batch has only spans of later ticks.
@@ -66,7 +65,8 @@ type exporter struct {
 
 // batch is one export request.
 type batch struct {
-	request       *[]byte
+	// The request is header and then body.
+	header, body  []byte
 	spanCount     int64
 	markDelivered func(sinceExport time.Duration) // Nil for background spans.
 	// lossStart is the time of its oldest record, or of the earlier loss that the request reports.
@@ -89,8 +89,8 @@ func newExporter(options Options, observer Observer, logger *slog.Logger) (*expo
 	ctx, cancel := context.WithCancel(context.Background())
 	e := &exporter{
 		connection: connection, logger: logger, observer: observer,
-		queue: make(chan []*batch, maxQueuedExports), cancel: cancel, buffers: sync.Pool{New: func() any { return new([]byte) }},
-		source: otlp.Source{Resource: encodedResource}, tick: options.Tick, interval: options.ExportInterval,
+		queue: make(chan []*batch, maxQueuedExports), cancel: cancel,
+		resource: encodedResource, buffers: make(bufferPool, maxQueuedExports), tick: options.Tick, interval: options.ExportInterval,
 		nextExportTime: options.FirstExport, startTime: options.FirstTick - options.Tick, latestTick: options.FirstTick - options.Tick,
 	}
 	e.sending.Go(func() { e.sendBatches(ctx) })
@@ -109,18 +109,10 @@ func (e *exporter) advanceTick(tickTime time.Duration, hasFullBatch bool) (isDue
 
 // closeBatch returns the open batch, whose last span belongs to the tick at endTime, and announces it to the observer.
 func (e *exporter) closeBatch(endTime time.Duration) *batch {
-	closed := e.encodeBatch(&e.spans)
+	closed := e.takeBatch(&e.spans)
 	closed.markDelivered = e.observer.AddBatch(e.startTime, endTime)
 	e.startTime = e.latestTick
 	return closed
-}
-
-// encodeBatch empties spans.
-func (e *exporter) encodeBatch(spans *otlp.Builder) *batch {
-	encoded := &batch{request: e.buffers.Get().(*[]byte), spanCount: int64(spans.Count())}
-	*encoded.request = spans.AppendRequest((*encoded.request)[:0])
-	spans.Reset()
-	return encoded
 }
 
 func (e *exporter) enqueueBatches(batches ...*batch) {
@@ -139,7 +131,7 @@ func (e *exporter) enqueueBatches(batches ...*batch) {
 
 // dropBatch does not reuse the buffer, because the transport may still read it.
 func (e *exporter) dropBatch(dropped *batch) {
-	dropped.request = nil
+	dropped.body = nil
 	e.observer.AddDrops(dropped.spanCount)
 	for first := e.firstLoss.Load(); first == nil || dropped.lossStart.Before(first.lossStart); first = e.firstLoss.Load() {
 		if e.firstLoss.CompareAndSwap(first, dropped) {
@@ -159,7 +151,7 @@ func (e *exporter) sendBatches(ctx context.Context) {
 
 func (e *exporter) sendBatch(ctx context.Context, sent *batch) {
 	exportTime := time.Now()
-	rejectedCount, err := e.sendRequest(ctx, *sent.request)
+	rejectedCount, err := e.sendRequest(ctx, mem.BufferSlice{mem.SliceBuffer(sent.header), mem.SliceBuffer(sent.body)})
 	if err != nil {
 		e.logger.Debug("export failed", "span_count", sent.spanCount, "error", err)
 		e.dropBatch(sent)
@@ -170,12 +162,12 @@ func (e *exporter) sendBatch(ctx context.Context, sent *batch) {
 	} else if sent.markDelivered != nil {
 		sent.markDelivered(time.Since(exportTime))
 	}
-	e.buffers.Put(sent.request)
-	sent.request = nil
+	e.buffers.putBuffer(sent.body)
+	sent.body = nil
 	e.pendingCount.Add(-1)
 }
 
-func (e *exporter) sendRequest(ctx context.Context, encoded []byte) (rejectedCount int64, err error) {
+func (e *exporter) sendRequest(ctx context.Context, encoded mem.BufferSlice) (rejectedCount int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, ExportTimeout)
 	defer cancel()
 	for interval := minRetryInterval; ; interval = min(2*interval, maxRetryInterval) {
@@ -202,11 +194,11 @@ func isRetryable(err error) bool {
 // encodedRequestCodec sends an encoded request without a copy, in place of the call's argument.
 type encodedRequestCodec struct {
 	encoding.CodecV2
-	request mem.SliceBuffer
+	request mem.BufferSlice
 }
 
 func (codec encodedRequestCodec) Marshal(any) (mem.BufferSlice, error) {
-	return mem.BufferSlice{codec.request}, nil
+	return codec.request, nil
 }
 
 // shutDown sends the queued batches until ctx ends.

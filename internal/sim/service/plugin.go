@@ -55,10 +55,10 @@ func (p *pluginRecorder) RecordCall(visit *Visit, call sdk.OutboundCall) {
 func (*pluginRecorder) ReplaceCall(*Visit, sdk.OutboundCall) {}
 
 func (p *pluginRecorder) WriteSpan(visit *Visit, encoded []byte) {
-	if p.spans.Size() >= maxBatchBytes {
+	if p.spans.isFull() {
 		p.exportBatch(p.latestTick+p.tick, true)
 	}
-	p.spans.Add(&p.source, encoded)
+	p.spans.addSpan(encoded)
 	visit.spanCount++
 }
 
@@ -83,6 +83,6 @@ func (p *pluginRecorder) exportBatch(endTime time.Duration, hasWatermark bool) {
 	}
 	closed := p.closeBatch(endTime)
 	closed.lossStart = lossStart
-	*closed.request = p.records.AppendMarker(*closed.request)
+	closed.body = p.records.AppendMarker(closed.body)
 	p.enqueueBatches(closed)
 }

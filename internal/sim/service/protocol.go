@@ -138,7 +138,7 @@ const (
 	messageDelivery              // Number, SinceExport.
 	messageDrops                 // Number counts records.
 	messageAnswer                // Key, Answer; Start is the firstTime of SubmitTriggers.
-	messageTick                  // Number counts the spans of the tick at End.
+	messageTick                  // Number counts the spans of the tick at End; CPUTime.
 )
 
 // message is one call of a ChildObserver, which the process sends with encoding/gob.
@@ -146,6 +146,7 @@ type message struct {
 	Kind                    messageKind
 	Number                  int64
 	Start, End, SinceExport time.Duration
+	CPUTime                 time.Duration
 	Key                     ledger.Key
 	Answer                  ledger.Answer
 }

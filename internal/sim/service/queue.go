@@ -18,9 +18,9 @@ type queueRecorder struct {
 	backlog []func(time.Duration)
 }
 
-// endedContext makes ForceFlush report whether there is a backlog, without waiting.
+// endedContext makes ForceFlush report whether there is a backlog, without waiting. With a deadline, it sets none.
 var endedContext = func() context.Context {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithTimeout(context.Background(), 0)
 	cancel()
 	return ctx
 }()

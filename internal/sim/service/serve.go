@@ -24,11 +24,12 @@ const pipeBytes = 64 << 10
 
 // server performs the operations of a Child on a Local, and is that Local's Observer.
 type server struct {
-	logger        *slog.Logger
-	local         *Local
-	visits        map[uint64]*Visit
-	tickSpanCount int64
-	hasStopped    bool
+	logger          *slog.Logger
+	local           *Local
+	visits          map[uint64]*Visit
+	tickSpanCount   int64
+	reportedCPUTime time.Duration
+	hasStopped      bool
 
 	mutex      sync.Mutex // Guards the remaining fields.
 	output     *bufio.Writer
@@ -96,7 +97,9 @@ func (s *server) performTimedOperation(kind operation, value time.Duration, read
 	switch kind {
 	case operationFinishTick:
 		s.local.FinishTick(value)
-		s.addMessage(message{Kind: messageTick, End: value, Number: s.tickSpanCount})
+		cpuTime := GetOwnCPUTime()
+		s.addMessage(message{Kind: messageTick, End: value, Number: s.tickSpanCount, CPUTime: cpuTime - s.reportedCPUTime})
+		s.reportedCPUTime = cpuTime
 		s.tickSpanCount = 0
 		return nil
 	case operationSubmitTriggers:
@@ -110,6 +113,13 @@ func (s *server) performTimedOperation(kind operation, value time.Duration, read
 	default:
 		return fmt.Errorf("unknown operation %d", kind)
 	}
+}
+
+// GetOwnCPUTime returns the user and system time of the calling process.
+func GetOwnCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (s *server) connect(encodedOptions []byte) (err error) {

@@ -3,7 +3,6 @@ package service
 import (
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/sdk"
 )
 
@@ -13,7 +12,7 @@ import (
 // Here only background spans leave that way. Those of requests wait for the interval, as in a service with little traffic.
 type stockRecorder struct {
 	*exporter
-	background otlp.Builder
+	background spanList
 	held       []*batch // Full batches of request spans.
 	// hasFullBatch says that a batch of either kind has become full since the last export.
 	hasFullBatch bool
@@ -29,19 +28,19 @@ func (s *stockRecorder) WriteSpan(visit *Visit, encoded []byte) {
 		s.writeBackgroundSpan(encoded)
 		return
 	}
-	if s.spans.Size() >= maxBatchBytes {
+	if s.spans.isFull() {
 		s.held = append(s.held, s.closeBatch(s.latestTick+s.tick))
 		s.hasFullBatch = true
 	}
-	s.spans.Add(&s.source, encoded)
+	s.spans.addSpan(encoded)
 }
 
 func (s *stockRecorder) writeBackgroundSpan(encoded []byte) {
-	if s.background.Size() >= maxBatchBytes {
-		s.enqueueBatches(s.encodeBatch(&s.background))
+	if s.background.isFull() {
+		s.enqueueBatches(s.takeBatch(&s.background))
 		s.hasFullBatch = true
 	}
-	s.background.Add(&s.source, encoded)
+	s.background.addSpan(encoded)
 }
 
 func (s *stockRecorder) FinishTick(tickTime time.Duration) {
@@ -51,12 +50,12 @@ func (s *stockRecorder) FinishTick(tickTime time.Duration) {
 }
 
 func (s *stockRecorder) exportRemainder() {
-	if s.spans.Count() > 0 {
+	if s.spans.count > 0 {
 		s.held = append(s.held, s.closeBatch(s.latestTick))
 	}
 	s.startTime = s.latestTick
-	if s.background.Count() > 0 {
-		s.held = append(s.held, s.encodeBatch(&s.background))
+	if s.background.count > 0 {
+		s.held = append(s.held, s.takeBatch(&s.background))
 	}
 	s.enqueueBatches(s.held...)
 	s.held = nil

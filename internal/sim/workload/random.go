@@ -67,8 +67,11 @@ func (r *random) drawGeometric(probability float64) int {
 func (r *random) appendBytes(destination []byte, count int) []byte {
 	start := len(destination)
 	destination = slices.Grow(destination, count+8)
+	local := *r // It stays in a register, which *r cannot, because a store might change it.
 	for rest := destination[start : start+count+7]; len(rest) >= 8; rest = rest[8:] {
-		binary.LittleEndian.PutUint64(rest, r.drawBits())
+		local += stateIncrement
+		binary.LittleEndian.PutUint64(rest, mixBits(uint64(local)))
 	}
+	*r = local
 	return destination[:start+count]
 }

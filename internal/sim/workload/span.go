@@ -44,10 +44,11 @@ const (
 
 // SpanEncoder encodes spans without allocation. It is not safe for concurrent use.
 type SpanEncoder struct {
-	workload      *Workload
-	epochUnixNano int64
-	hasAttributes bool
-	buffer        []byte
+	workload         *Workload
+	epochUnixNano    int64
+	hasAttributes    bool
+	buffer           []byte
+	attributeHeaders []attributeHeaders // By set, as far as spans have needed them.
 }
 
 // NewSpanEncoder returns an encoder whose timestamps put scenario time 0 at epoch.
@@ -109,7 +110,7 @@ func (e *SpanEncoder) encodeFields(visit *Visit, header *spanHeader) (encoded []
 	r := random(header.id)
 	spanBytes = r.drawSpanBytes(visit)
 	if e.hasAttributes {
-		span = e.workload.appendHTTPAttributes(span, visit, spanBytes-fixedSpanBytes, r)
+		span = e.appendHTTPAttributes(span, visit, spanBytes-fixedSpanBytes, r)
 	} else {
 		span = appendRandomAttribute(span, spanBytes-fixedSpanBytes, r)
 	}
