@@ -18,6 +18,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
 
+var errTruncatedList = errors.New("the list has only the names of recent traces; a search finds the others too")
+
 // newJaegerHandler wraps the elements that writeData appends, or its error, in the response envelope of Jaeger's query API.
 func (e endpoints) newJaegerHandler(writeData func(*http.Request, *jsonList) error) http.Handler {
 	handle := endpoint(func(writer http.ResponseWriter, request *http.Request) error {
@@ -25,7 +27,13 @@ func (e endpoints) newJaegerHandler(writeData func(*http.Request, *jsonList) err
 		stream.WriteString(`{"data":[`)
 		data := jsonList{stream: stream}
 		err := writeData(request, &data)
-		fmt.Fprintf(stream, `],"errors":null,"limit":0,"offset":0,"total":%d}`+"\n", data.count)
+		var warnings []any
+		if errors.Is(err, errTruncatedList) { // The envelope can have both data and errors.
+			warnings = append(warnings, map[string]any{"code": http.StatusPartialContent, "msg": err.Error()})
+			err = nil
+		}
+		stream.writeJSON(`],"errors":`, warnings)
+		fmt.Fprintf(stream, `,"limit":0,"offset":0,"total":%d}`+"\n", data.count)
 		return stream.finishResponse(err)
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -66,6 +74,9 @@ func (e endpoints) writeJaegerNames(request *http.Request, data *jsonList, kind 
 	list, err := e.listTermSuffixes(request, kind, prefix)
 	for _, name := range list.Values {
 		data.startElement().writeJSON("", name)
+	}
+	if list.Truncated && err == nil {
+		return errTruncatedList
 	}
 	return err
 }

@@ -74,12 +74,25 @@ func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
 		"GET /jaeger/api/services/{path...}": e.newJaegerHandler(e.listJaegerOperations),
 		"GET /jaeger/api/traces/{trace_id}":  e.newJaegerHandler(e.getJaegerTrace),
 		"GET /jaeger/api/traces":             e.newJaegerHandler(e.searchJaegerTraces),
+		"GET /jaeger/api/dependencies":       e.newJaegerHandler(e.listJaegerDependencies),
 		// Some Grafana versions drop the path of the data source URL in a search.
 		"GET /api/traces": e.newJaegerHandler(e.searchJaegerTraces),
 
-		"GET /tempo/api/echo":                 endpoint(echoTempo),
-		"GET /tempo/api/traces/{trace_id}":    streamEndpoint(e.getTempoTraceV1),
-		"GET /tempo/api/v2/traces/{trace_id}": streamEndpoint(e.getTempoTraceV2),
+		"GET /jaeger/api/v3/capabilities":      jaegerV3Endpoint(getJaegerV3Capabilities),
+		"GET /jaeger/api/v3/services":          jaegerV3Endpoint(e.listJaegerV3Services),
+		"GET /jaeger/api/v3/operations":        jaegerV3Endpoint(e.listJaegerV3Operations),
+		"GET /jaeger/api/v3/traces":            jaegerV3Endpoint(e.searchJaegerV3Traces),
+		"GET /jaeger/api/v3/traces/{trace_id}": jaegerV3Endpoint(e.getJaegerV3Trace),
+		"GET /jaeger/api/v3/trace-summaries":   jaegerV3Endpoint(e.searchJaegerSummaries),
+
+		"GET /tempo/api/search":                  tempoEndpoint(e.searchTempoTraces),
+		"GET /tempo/api/v2/search/tags":          tempoEndpoint(e.listTempoTags),
+		"GET /tempo/api/v2/search/tag/{path...}": tempoEndpoint(e.listTempoTagValues),
+		"GET /tempo/api/metrics/query_range":     tempoEndpoint(e.getTempoMetricsRange),
+		"GET /tempo/api/metrics/query":           tempoEndpoint(e.getTempoMetricsInstant),
+		"GET /tempo/api/echo":                    endpoint(echoTempo),
+		"GET /tempo/api/traces/{trace_id}":       streamEndpoint(e.getTempoTraceV1),
+		"GET /tempo/api/v2/traces/{trace_id}":    streamEndpoint(e.getTempoTraceV2),
 	} {
 		mux.Handle(pattern, guard.RequireAndAudit(httpapi.ScopeRead, compressResponse(handler)))
 	}

@@ -30,6 +30,8 @@ type SearchRequest struct {
 	UsesSpanDuration bool
 	// ShownSpanCount is how many of its selected spans each result lists.
 	ShownSpanCount int
+	// CountsSpans asks for Match.Services and Match.OrphanCount.
+	CountsSpans bool
 	// LostSpanQuery, unless it is nil, is a search of the stored headers that also finds traces whose matching spans are lost.
 	LostSpanQuery *model.Query `json:",omitempty"`
 	// Timeout is the time after which the search returns what it has.
@@ -38,14 +40,49 @@ type SearchRequest struct {
 
 // Match is one search result.
 type Match struct {
-	Summary       client.Summary
-	Cursor        model.Cursor
-	StartUnixNano uint64 // Of the trace.
+	Summary  client.Summary
+	Cursor   model.Cursor
+	Interval otlp.Interval // Of the trace.
+	// Services counts all spans of the trace, in the order of their first. OrphanCount of them have a parent that is absent.
+	Services    []ServiceSize `json:",omitempty"`
+	OrphanCount int           `json:",omitempty"`
+}
+
+// ServiceSize counts the spans of one service in a trace.
+type ServiceSize struct {
+	Name                  string
+	SpanCount, ErrorCount int
 }
 
 // NewMatch returns the result for a header that a search of the stored headers has returned.
 func NewMatch(query *model.Query, header *model.TraceHeader) Match {
-	return Match{assembly.SummarizeTrace(header), query.GetCursor(header), header.StartUnixNano}
+	interval := otlp.Interval{StartUnixNano: header.StartUnixNano, EndUnixNano: header.EndUnixNano}
+	return Match{Summary: assembly.SummarizeTrace(header), Cursor: query.GetCursor(header), Interval: interval}
+}
+
+// countSpans sets Services and OrphanCount.
+func (m *Match) countSpans(trace *scannedTrace) error {
+	serviceIndexes, isPresent := make(map[string]int), make(map[otlp.SpanID]bool)
+	var parentIDs []otlp.SpanID
+	err := trace.forEachSpan(func(span *traceql.Span, _ bool) {
+		name := otlp.GetServiceName(span.Source)
+		index, isListed := serviceIndexes[string(name)]
+		if !isListed {
+			index = len(m.Services)
+			serviceIndexes[string(name)] = index
+			m.Services = append(m.Services, ServiceSize{Name: shortenText(name)})
+		}
+		m.Services[index].SpanCount++
+		if span.Fields.StatusCode == otlp.StatusError {
+			m.Services[index].ErrorCount++
+		}
+		isPresent[span.Fields.SpanID] = true
+		if !span.Fields.IsRoot() {
+			parentIDs = append(parentIDs, span.Fields.ParentSpanID)
+		}
+	})
+	m.OrphanCount = len(slices.DeleteFunc(parentIDs, func(id otlp.SpanID) bool { return isPresent[id] }))
+	return err
 }
 
 // SearchResult is a page of matches, in the order of their cursors.
@@ -165,6 +202,9 @@ func (s *shardSearch) addTrace(trace *scannedTrace) error {
 			summary.MatchedSpans = append(summary.MatchedSpans, describeSpan(span, trace.getStart(span), s.plan.Queries[0]))
 		}
 	})
+	if s.request.CountsSpans && err == nil {
+		err = match.countSpans(trace)
+	}
 	if s.request.ShownSpanCount > 0 {
 		summary.MatchedSpanCount = len(trace.selected)
 	}

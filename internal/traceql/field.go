@@ -3,6 +3,7 @@ package traceql
 import (
 	"encoding/hex"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -93,6 +94,14 @@ var intrinsicsByName = func() map[string]FieldKind {
 	}
 	return kinds
 }()
+
+// ListIntrinsicNames returns the spellings of the intrinsics that do not look like attributes.
+func ListIntrinsicNames() (names []string) {
+	for _, intrinsic := range intrinsics {
+		names = append(names, intrinsic.names...)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, ".") })
+}
 
 // Field names an attribute or an intrinsic.
 type Field struct {

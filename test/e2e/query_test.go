@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+// buildPayment returns a request that fails in the ledger if that has version 2. Its items have distinct values.
+func buildPayment(number, version, itemCount int) ptrace.Traces {
+	id := newTraceID()
+	traces := buildTraces(id, "gateway", testSpan{name: "POST /pay", id: 1, customize: func(span ptrace.Span) {
+		span.Attributes().PutStr("customer.id", fmt.Sprint("customer-", number))
+		items := span.Attributes().PutEmptySlice("items")
+		for range itemCount {
+			items.AppendEmpty().SetStr(newTraceID().String())
+		}
+	}})
+	ledger := buildTraces(id, "ledger", testSpan{name: "post", id: 2, parentID: 1, customize: func(span ptrace.Span) {
+		if version == 2 {
+			span.Status().SetCode(ptrace.StatusCodeError)
+		}
+	}})
+	ledger.ResourceSpans().At(0).Resource().Attributes().PutInt("service.version", int64(version))
+	ledger.ResourceSpans().MoveAndAppendTo(traces.ResourceSpans())
+	return traces
+}
+
+func TestSearchFindsAnAttributeOfTracesFromBeforeItWasIndexed(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1, Shards: 1})
+	coordinator := cluster.Coordinators[0]
+	id := submitTrace(t, cluster, buildPayment(7, 1, 0))
+	waitForTrace(t, coordinator, id)
+	_, err := coordinator.Client.UpdateSettings(t.Context(), []byte(`{"indexed_attributes": ["customer.id"]}`))
+	require.NoError(t, err)
+	findOnlyTrace(t, coordinator, client.Query{Attributes: []string{"customer.id=customer-7"}}, id)
+}
+
+// countIndexFilesWith returns how many span index files of the cluster have the ID of a trace.
+func countIndexFilesWith(t *testing.T, cluster *localcluster.Cluster, id client.TraceID) (count int) {
+	for _, coordinator := range cluster.Coordinators {
+		require.NoError(t, filepath.WalkDir(coordinator.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+			if filepath.Ext(path) == ".spans" {
+				content, _ := os.ReadFile(path) // A merge may have replaced it.
+				count += min(bytes.Count(content, id[:]), 1)
+			}
+			return nil
+		}))
+	}
+	return count
+}
+
+// TestQueriesOnSeveralNodes has more nodes than replicas, and erasure-coded spans, so both queries and the index read from peers.
+func TestQueriesOnSeveralNodes(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 4, Shards: 2, CoordinatorFlags: []string{"--memory-limit=256MB"}})
+	var ids []client.TraceID
+	for number := range 80 {
+		ids = append(ids, submitTrace(t, cluster, buildPayment(number, 1+number%4/3, 4000)))
+	}
+	triggerTrace(t, cluster.Agents[0], ids[3], "refund")
+	for _, id := range ids {
+		waitForTrace(t, cluster.Coordinators[0], id)
+	}
+	for _, coordinator := range cluster.Coordinators {
+		url := " --url " + coordinator.APIURL
+		checkOutput(t, `list -q {.customer.id="customer-3"}>{status=error}`+url, ids[3].String(), "ledger post on "+cluster.Agents[0].Name)
+		checkOutput(t, "metrics {status=error}|count_over_time()by(.service.name) --read-time 50s"+url, "resource.service.name=ledger  20 ", "All ")
+		checkOutput(t, "compare {status=error} --read-time 50s"+url, "BASELINE\nresource.service.version = 2 ", "ledger  ")
+	}
+	coordinator := cluster.Coordinators[0]
+	url := " --url " + coordinator.APIURL
+	checkOutput(t, "list --trigger test --trigger refund --service gateway --service ledger --gap none"+url, ids[3].String())
+	checkOutput(t, "list --service gateway --service absent"+url, "No stored trace matches")
+	checkOutput(t, "list --gap suspected"+url, "No stored trace matches")
+	_, err := runRetrace(t, "list", "--url", coordinator.APIURL, "--query", "{ parent.name = 1 }")
+	require.ErrorContains(t, err, "column 3: the scope parent is not supported")
+
+	testutil.WaitUntil(t, "each replica has written an index file", func() bool { return countIndexFilesWith(t, cluster, ids[0]) == 3 })
+	checkOutput(t, "delete --attribute customer.id=customer-0 --purge"+url, ids[0].String(), "Deleted traces: 1.")
+	require.Zero(t, countIndexFilesWith(t, cluster, ids[0]))
+	findOnlyTrace(t, coordinator, client.Query{TraceQL: `{ .customer.id =~ "customer-[01]" }`}, ids[1])
+}
