@@ -48,10 +48,10 @@ func (a *applier) run() {
 	}
 }
 
-// applyEntries handles a MsgStorageApply that was queued while raft was leader in electedTerm (0 if it was not).
-func (a *applier) applyEntries(message *raftpb.Message, electedTerm uint64) {
+// applyEntries handles a call of queueEntriesLocked that was made while raft was leader in electedTerm (0 if it was not).
+func (a *applier) applyEntries(entries []*raftpb.Entry, responses []*raftpb.Message, electedTerm uint64) {
 	r := a.replica
-	for _, entry := range message.Entries {
+	for _, entry := range entries {
 		switch {
 		case entry.GetType() == raftpb.EntryConfChange:
 			a.applyConfigurationChange(entry)
@@ -63,12 +63,14 @@ func (a *applier) applyEntries(message *raftpb.Message, electedTerm uint64) {
 			a.startLeadership(electedTerm) // The first entry of every term is empty.
 		}
 	}
-	a.logBytes += raftlog.SumEntryBytes(message.Entries)
+	a.logBytes += raftlog.SumEntryBytes(entries)
 	r.mutex.Lock()
-	r.applied = getPosition(message.Entries[len(message.Entries)-1])
+	if len(entries) > 0 {
+		r.applied = getPosition(entries[len(entries)-1])
+	}
 	r.resolveProposalsLocked(r.applied.Index, nil)
 	r.releaseReadsLocked()
-	r.routeResponsesLocked(message.Responses)
+	r.routeResponsesLocked(responses)
 	r.dispatchLocked()
 	isCurrent, tick := r.logState == logCurrent, r.tickCount
 	r.mutex.Unlock()
@@ -216,6 +218,9 @@ func (a *applier) startCheckpoint(tick uint64) {
 
 // compactLog writes the snapshot, and leaves only the entries after it and the rename to the writer.
 func (r *replica) compactLog(snapshot *raftpb.Snapshot) error {
+	if !r.waitUntilRaftHasApplied(snapshot.GetMetadata().GetIndex()) {
+		return nil
+	}
 	checkpoint, err := r.log.PrepareCheckpoint(r.id, snapshot)
 	if err != nil {
 		return err

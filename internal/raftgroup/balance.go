@@ -66,7 +66,7 @@ func (r *replica) findTransferTarget(view *leaderView) Member {
 
 func (v *leaderView) isDegraded() bool { return v.diskStuck || v.slowNetwork }
 
-// prefersPeer compares disks, because a leader applies an entry only after its own fsync. The two ratios differ,
+// prefersPeer compares disks, because a leader on a slow disk needs both followers for a quick commit. The two ratios differ,
 // so that leadership does not alternate between similar disks.
 func (v *leaderView) prefersPeer(peerRank, ownRank int, peer *report) bool {
 	switch {

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -173,8 +174,9 @@ func TestFailedSyncIsNotAcknowledged(t *testing.T) {
 func TestLeaderWithFailingDiskTransfersLeadership(t *testing.T) {
 	c := startCluster(t, 3, 3)
 	c.nodes[0].failSync.Store(true)
-	if _, err := c.nodes[0].proposeCommand(testTimeout); !errors.Is(err, ErrLeadershipLost) {
-		t.Fatalf("expected ErrLeadershipLost, actual %v", err)
+	// The followers may commit it first.
+	if _, err := c.nodes[0].proposeCommand(testTimeout); err != nil && !errors.Is(err, ErrLeadershipLost) {
+		t.Fatalf("expected nil or ErrLeadershipLost, actual %v", err)
 	}
 	c.commitCommands(3, c.nodes[1:]...)
 	c.clearFaults()
@@ -212,13 +214,44 @@ func TestShortDiskStallKeepsTheLeader(t *testing.T) {
 	c.requireStable("the leader stays", func() bool { return leader.getStatus().Leading })
 }
 
+func TestLeaderAppliesWhatItsFollowersHaveWhileItsDiskStalls(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	leader := c.nodes[0]
+	for _, follower := range c.nodes[1:] {
+		follower.lacksData.Store(true) // Rules out a transfer.
+	}
+	leader.diskStall.Lock()
+	endStall := sync.OnceFunc(leader.diskStall.Unlock)
+	defer endStall()
+	for range 30 { // Enough bytes for several checkpoints.
+		require.NoError(t, leader.getGroup().Propose(leader.getStatus().Term, fmt.Appendf(nil, "%-1000s", "padding")))
+		_, err := leader.proposeCommand(testTimeout)
+		require.NoError(t, err)
+	}
+
+	c.nodes[1].failSync.Store(true)
+	_, err := leader.proposeCommand(time.Second)
+	require.ErrorIs(t, err, context.DeadlineExceeded, "only one disk has the command")
+
+	// The leader crashes with none of those entries in its log.
+	c.clearFaults()
+	leader.failSync.Store(true)
+	endStall()
+	stopNodes(leader)
+	c.clearFaults()
+	for _, follower := range c.nodes[1:] {
+		follower.lacksData.Store(false)
+	}
+	startNodes(leader)
+	c.verifyReplicas(c.nodes...)
+}
+
 func TestLeaderWithStuckDiskTransfersLeadership(t *testing.T) {
 	c := startCluster(t, 3, 3)
 	c.nodes[0].diskStall.Lock()
 	endStall := sync.OnceFunc(c.nodes[0].diskStall.Unlock)
 	defer endStall()
-	_, err := c.nodes[0].proposeCommand(testTimeout)
-	require.ErrorIs(t, err, ErrLeadershipLost)
+	c.commitCommands(1, c.nodes...)
 	c.commitCommands(3, c.nodes[1:]...)
 	c.requireStable("the node with the stuck disk does not lead", func() bool { return !c.nodes[0].getStatus().Leading })
 	endStall()

@@ -88,6 +88,7 @@ func (r *replica) updateLeadershipLocked() {
 		return
 	}
 	r.electedTerm, r.leading, r.resignTick = electedTerm, false, 0
+	r.commits.proposed = nil
 	clear(r.lastHeardTicks)
 	r.applyQueue.push(r.applier.endLeadership)
 }

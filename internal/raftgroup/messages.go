@@ -61,13 +61,15 @@ func (r *replica) dispatchLocked() {
 		ready := r.node.Ready()
 		r.observeStateLocked(&ready)
 		r.updateLeadershipLocked()
+		if r.electedTerm != 0 {
+			r.commits.proposed = append(r.commits.proposed, ready.Entries...)
+		}
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
 				r.queueWriteLocked(message, ready.MustSync)
 			case raftpb.MsgStorageApply:
-				electedTerm := r.electedTerm
-				r.applyQueue.push(func() { r.applier.applyEntries(message, electedTerm) })
+				r.queueEntriesLocked(r.commits.takeNew(message.Entries), message.Responses)
 			case raftpb.MsgSnap:
 				r.applyQueue.push(func() { r.applier.sendSnapshot(message) })
 			case raftpb.MsgApp:
@@ -76,6 +78,7 @@ func (r *replica) dispatchLocked() {
 				r.sendLocked(message)
 			}
 		}
+		r.queueEntriesLocked(r.commits.takeProposed(r.commitIndex), nil)
 		r.checkFloorReachedLocked()
 		for _, state := range ready.ReadStates {
 			r.confirmReadLocked(state)

@@ -50,6 +50,7 @@ type replica struct {
 	leaderAddress   string   // From the last heartbeat. The leader may be missing from an old or empty config.
 	last            position // The last entry, durable or not.
 	commitIndex     uint64
+	commits         commitQueue
 	snapshotIndex   uint64 // Of the last snapshot from a leader, durable or not.
 	applied         position
 	electedTerm     uint64 // The term in which raft is leader, or 0.
