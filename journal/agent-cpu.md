@@ -117,3 +117,11 @@ Its pointers returned once triggers had to wait for storage ([admission.md](admi
 - At 50 MB/s from the library, MinLZ is 35% of the agent, and its faster level costs too much history ([ring-compression.md](ring-compression.md)).
 - A service could write its triggers at the phase of the frames, which would save one more wake-up. It does not know the tick.
 - grpc-go clears each pooled buffer, which is 1.5% of a gRPC agent. Only an experimental option replaces the pool.
+
+## The input path at 50 MB/s
+
+A profile of `benchmarks/ -only agent` with the Go library: the ring 57% (its compression 29%), the histories of related traces 10 to 15%, validation 11%, and the queue reader about 4%.
+With gRPC, grpc-go's reader and writer add 27% of a larger total. So no change to the readers reaches 0.10 core.
+
+The histories missed the cache on each span, in the counter that recognizes a resent one. A prefetch 16 spans ahead lowered the share of `EvaluateSpan` from 12.1 and 10.0% to 7.7 and 9.9%
+in two alternating runs. The total, 0.12 to 0.15 core on a shared machine, is too noisy to show that.

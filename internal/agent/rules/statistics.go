@@ -138,9 +138,13 @@ type callCounter [][8]uint64
 // newCallCounter remembers one call for every 8 bytes, and at most 262,144.
 func newCallCounter(maxBytes int) callCounter { return make(callCounter, min(maxBytes/64, 1<<15)) }
 
+func (counter callCounter) getSet(hash uint64) *[8]uint64 {
+	return &counter[uint64(uint32(hash))*uint64(len(counter))>>32]
+}
+
 // addCall returns how often the call with this hash has been added, at most maxRepeatedCalls.
 func (counter callCounter) addCall(hash uint64) int {
-	set, tag := &counter[uint64(uint32(hash))*uint64(len(counter))>>32], hash&^maxRepeatedCalls
+	set, tag := counter.getSet(hash), hash&^maxRepeatedCalls
 	for index, entry := range set {
 		if entry&^maxRepeatedCalls == tag {
 			count := min(entry&maxRepeatedCalls+1, maxRepeatedCalls)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 const (
@@ -77,19 +78,24 @@ const maxSpanCounterBytes = 128 << 10
 type pendingRequest struct {
 	operation uint64
 	id        model.TraceID
-	spanID    [8]byte
+	spanHash  uint64
 }
 
 func (table *historyTable) addTrace(operation uint64, id model.TraceID, spanID [8]byte) {
 	const batchSize = 1024
-	if table.pending = append(table.pending, pendingRequest{operation, id, spanID}); len(table.pending) == batchSize {
+	spanHash := extendHash(operation^id.Hash(), spanID[:])
+	if table.pending = append(table.pending, pendingRequest{operation, id, spanHash}); len(table.pending) == batchSize {
 		table.applyPending()
 	}
 }
 
 func (table *historyTable) applyPending() {
-	for _, request := range table.pending {
-		if table.spans.addCall(extendHash(request.operation^request.id.Hash(), request.spanID[:])) == 1 {
+	const prefetchDistance = 16
+	for index, request := range table.pending {
+		if index+prefetchDistance < len(table.pending) {
+			prefetch.LoadSlice(table.spans.getSet(table.pending[index+prefetchDistance].spanHash)[:1])
+		}
+		if table.spans.addCall(request.spanHash) == 1 {
 			table.getHistory(request.operation).addTrace(request.id)
 		}
 	}
