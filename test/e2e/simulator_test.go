@@ -78,9 +78,10 @@ func requireSmokeComplete(t *testing.T, actual *report.Report) {
 
 func TestSimulatorCompletesSmoke(t *testing.T) {
 	for name, arguments := range map[string][]string{
-		"library":     {smokeScenario, "--set", "drain_s=12"},
-		"otlp":        {smokeScenario, "--set", "drain_s=12", "--set", "ingest=otlp"},
-		"mixed fleet": {smokeFleetScenario},
+		"library":       {smokeScenario, "--set", "drain_s=12"},
+		"otlp":          {smokeScenario, "--set", "drain_s=12", "--set", "ingest=otlp"},
+		"mixed fleet":   {smokeFleetScenario},
+		"queue plug-in": {smokeScenario, "--set", "drain_s=12", "--set", "ingest=queue_plugin"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireSmokeComplete(t, requireSimulatorReport(t, append([]string{"run", "--binary", retraceBinary}, arguments...)...))

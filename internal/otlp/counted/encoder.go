@@ -65,6 +65,14 @@ func (e *Encoder) AddEvent(event *model.Event) {
 	e.records = append(e.records, '\n')
 }
 
+// EncodeLine returns the record of an event for a queue, with no newline. It is valid until the next call, and discards
+// the records that were added.
+func (e *Encoder) EncodeLine(event *model.Event) []byte {
+	e.records = e.records[:0]
+	e.AddEvent(event)
+	return e.records[:len(e.records)-1]
+}
+
 // beginRecord appends the first three fields and a space.
 func (e *Encoder) beginRecord(recordType byte, traceID model.TraceID, id uint64) {
 	e.records = append(hex.AppendEncode(append(e.records, recordType, ' '), traceID[:]), ' ')

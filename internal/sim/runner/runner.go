@@ -26,6 +26,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/service/namedqueue"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 )
 
@@ -168,7 +169,26 @@ func (r *run) checkSeedIsUnused(ctx context.Context) error {
 	return nil
 }
 
+// choosePluginTransport does what a plug-in does with an agent that has no queue for it.
+func (r *run) choosePluginTransport() error {
+	if r.scenario.Ingest[scenario.IngestQueuePlugin] == 0 {
+		return nil
+	}
+	isSupported, err := namedqueue.IsSupported(r.cluster.Agents[0].SocketPath)
+	if err != nil {
+		return fmt.Errorf("read the socket version of %s: %w", r.cluster.Agents[0].Name, err)
+	}
+	if !isSupported {
+		r.progress.printLine("the agents have no queues for plug-ins, so queue_plugin services use OTLP")
+		r.workload.ReplaceIngest(scenario.IngestQueuePlugin, scenario.IngestPlugin)
+	}
+	return nil
+}
+
 func (r *run) runScenario(ctx context.Context) error {
+	if err := r.choosePluginTransport(); err != nil {
+		return err
+	}
 	var agents []generator.Agent
 	for index, node := range r.cluster.Agents {
 		agents = append(agents, generator.Agent{Host: r.hosts[index], SocketPath: node.SocketPath, GRPCAddress: node.GRPCAddress})

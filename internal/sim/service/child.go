@@ -20,6 +20,9 @@ import (
 // exitTimeout is how long a child gets to read its remaining operations and exit, in addition to the timeout of Stop.
 const exitTimeout = 30 * time.Second
 
+// flushInterval bounds the wake-ups of a child, which cost more than its events. A trigger is sent at once, after all earlier events.
+const flushInterval = 10 * time.Millisecond
+
 // ChildObserver also learns when a Child has written each tick, which is later than the calls of its Recorder.
 type ChildObserver interface {
 	Observer
@@ -31,9 +34,10 @@ type ChildObserver interface {
 // through a pipe, and keeps the events in memory while the process is stopped.
 type Child struct {
 	operationWriter
-	options  Options
-	observer ChildObserver
-	command  *exec.Cmd
+	options       Options
+	observer      ChildObserver
+	command       *exec.Cmd
+	nextFlushTime time.Duration
 
 	mutex  sync.Mutex
 	unsent []byte
@@ -50,7 +54,7 @@ type Child struct {
 // It exits when its standard input ends, and so with this process.
 func StartChild(arguments []string, options Options, observer ChildObserver) (*Child, error) {
 	c := &Child{
-		options: options, observer: observer, command: exec.Command(arguments[0], arguments[1:]...),
+		options: options, observer: observer, nextFlushTime: options.FirstTick, command: exec.Command(arguments[0], arguments[1:]...),
 		wake: wait.NewSignal(), connected: make(chan struct{}), exited: make(chan struct{}),
 	}
 	c.command.Stderr = os.Stderr
@@ -88,7 +92,10 @@ func (c *Child) WaitUntilConnected(ctx context.Context) error {
 // FinishTick implements Recorder.
 func (c *Child) FinishTick(tickTime time.Duration) {
 	c.appendTimedOperation(operationFinishTick, tickTime)
-	c.flushOperations()
+	if tickTime >= c.nextFlushTime {
+		c.nextFlushTime = tickTime + flushInterval
+		c.flushOperations()
+	}
 }
 
 // SubmitTriggers implements Process.

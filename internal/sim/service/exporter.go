@@ -73,13 +73,15 @@ type batch struct {
 	lossStart time.Time
 }
 
+// encodeResource returns the fields of a service's ResourceSpans other than scope_spans.
+func encodeResource(serviceName string) []byte {
+	encoded, _ := proto.Marshal(&tracepb.ResourceSpans{Resource: &resourcepb.Resource{Attributes: []*commonpb.KeyValue{
+		{Key: "service.name", Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: serviceName}}},
+	}}}) // It fails only for invalid UTF-8.
+	return encoded
+}
+
 func newExporter(options Options, observer Observer, logger *slog.Logger) (*exporter, error) {
-	encodedResource, err := proto.Marshal(&tracepb.ResourceSpans{Resource: &resourcepb.Resource{Attributes: []*commonpb.KeyValue{
-		{Key: "service.name", Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: options.Name}}},
-	}}})
-	if err != nil {
-		return nil, err
-	}
 	connection, err := grpc.NewClient("passthrough:///"+options.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(), grpc.WithWriteBufferSize(256<<10), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	if err != nil {
@@ -90,7 +92,7 @@ func newExporter(options Options, observer Observer, logger *slog.Logger) (*expo
 	e := &exporter{
 		connection: connection, logger: logger, observer: observer,
 		queue: make(chan []*batch, maxQueuedExports), cancel: cancel,
-		resource: encodedResource, buffers: make(bufferPool, maxQueuedExports), tick: options.Tick, interval: options.ExportInterval,
+		resource: encodeResource(options.Name), buffers: make(bufferPool, maxQueuedExports), tick: options.Tick, interval: options.ExportInterval,
 		nextExportTime: options.FirstExport, startTime: options.FirstTick - options.Tick, latestTick: options.FirstTick - options.Tick,
 	}
 	e.sending.Go(func() { e.sendBatches(ctx) })

@@ -23,35 +23,13 @@ func newPluginRecorder(e *exporter, clusterID string) *pluginRecorder {
 	return &pluginRecorder{exporter: e, records: counted.NewEncoder(breadcrumb.NewKey(clusterID)), createdAt: now, openedAt: now}
 }
 
-func (p *pluginRecorder) StartVisit(visit *Visit) {
-	visit.spanCount = 0
-	visit.callCount = 0
-	p.addVisitEvent(visit, model.EventVisitStart)
-}
+func (p *pluginRecorder) addEvent(event model.Event) { p.records.AddEvent(&event) }
 
-func (p *pluginRecorder) EndVisit(visit *Visit) { p.addVisitEvent(visit, model.EventVisitEnd) }
-
-func (p *pluginRecorder) addVisitEvent(visit *Visit, kind model.EventKind) {
-	inbound := &visit.Inbound
-	event := model.Event{TraceID: inbound.TraceID, Kind: kind, VisitID: visit.ID, SpanCount: visit.spanCount, CallCount: visit.callCount}
-	if visit.IsRoot {
-		event.Visit.Flags = model.VisitRoot
-	} else {
-		event.Visit = model.Visit{CallID: inbound.CallID, Caller: inbound.Caller, ParentSpanID: inbound.ParentSpanID}
-		if inbound.IsMessage {
-			event.Visit.Flags = model.VisitMessage
-		}
-	}
-	p.records.AddEvent(&event)
-}
-
+func (p *pluginRecorder) StartVisit(visit *Visit) { p.addEvent(visit.describeStart()) }
+func (p *pluginRecorder) EndVisit(visit *Visit)   { p.addEvent(visit.describeEvent(model.EventVisitEnd)) }
 func (p *pluginRecorder) RecordCall(visit *Visit, call sdk.OutboundCall) {
-	visit.callCount++
-	p.records.AddEvent(&model.Event{
-		TraceID: visit.Inbound.TraceID, Kind: model.EventCall, Call: model.Call{ID: call.ID, SpanID: call.SpanID, Flags: model.CallFlags(call.Route)},
-	})
+	p.addEvent(visit.describeCall(call))
 }
-
 func (*pluginRecorder) ReplaceCall(*Visit, sdk.OutboundCall) {}
 
 func (p *pluginRecorder) WriteSpan(visit *Visit, encoded []byte) {

@@ -139,7 +139,7 @@ func (s *server) connect(encodedOptions []byte) (err error) {
 	return nil
 }
 
-// addMessage buffers a message until the end of the next frame, which is at most one tick away.
+// addMessage buffers a message until the end of the next frame, which is about flushInterval away.
 func (s *server) addMessage(added message) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

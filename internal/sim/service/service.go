@@ -40,8 +40,8 @@ type Visit struct {
 	// IsBackground says that the visit is never triggered, so the delivery of its spans need not be observed.
 	IsBackground bool
 
-	recording            sdk.Visit // With the queue.
-	spanCount, callCount uint32    // With a plug-in's exporter.
+	recording            sdk.Visit // With the Go library.
+	spanCount, callCount uint32    // With a plug-in.
 }
 
 // Trigger is a trigger to submit.

@@ -96,6 +96,15 @@ func (w *Workload) defineHosts() {
 	slices.Sort(w.returnTimes)
 }
 
+// ReplaceIngest changes the mode of every host that has the mode previous. It must precede all concurrent use.
+func (w *Workload) ReplaceIngest(previous, replacement scenario.Ingest) {
+	for index := range w.Hosts {
+		if w.Hosts[index].Ingest == previous {
+			w.Hosts[index].Ingest = replacement
+		}
+	}
+}
+
 // countHosts returns the number of hosts that a request can use if it starts at start.
 func (w *Workload) countHosts(start time.Duration) int {
 	departureCount, _ := slices.BinarySearch(w.departureTimes, start+1)
