@@ -1,8 +1,10 @@
 package store
 
 import (
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,9 +60,18 @@ func TestManyPacksAreMaintainedIncrementallyAndRefilled(t *testing.T) {
 	cluster.replicas[1].pause.Lock()
 	refilled.restartEmpty()
 	require.ErrorContains(t, refilled.node.CheckReady(nil), "in 599 of 599 packs")
-	cluster.replicas[1].pause.Unlock()
-	leader.pause.Unlock()
+	for _, source := range cluster.replicas[:2] {
+		source.answerDelay.Store(int64(100 * time.Millisecond))
+		source.pause.Unlock()
+	}
+	testutil.WaitUntil(t, "the replica refuses reads", func() bool {
+		return strings.Contains(fmt.Sprint(refilled.shard.CheckReadable()), "is fetching packs")
+	})
+	for _, source := range cluster.replicas[:2] {
+		source.answerDelay.Store(0)
+	}
 	testutil.WaitForSuccess(t, func() error { return refilled.node.CheckReady(nil) })
+	testutil.WaitForSuccess(t, refilled.shard.CheckReadable)
 	cluster.waitForIntactFragments()
 	cluster.requireStored(revisions)
 	isRebuiltAndUnverified := func(blob catalog.Blob) bool { return blob.Generation > 0 && !blob.IsVerified }

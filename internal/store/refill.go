@@ -28,3 +28,11 @@ func (node *Node) describeRefill() string {
 	return fmt.Sprintf("refilling, with %s left in %d of %d packs and %d fragments",
 		humanize.Bytes(uint64(missingBytes+fragments.Bytes)), missingCount, totalCount, fragments.FileCount)
 }
+
+// CheckReadable returns an error while another replica should get the reads.
+func (s *Shard) CheckReadable() error {
+	if packs, isReplicated := s.backend.(*replicated.Backend); isReplicated && packs.IsRefilling() {
+		return fmt.Errorf("the replica of shard %s is fetching packs from its peers", s.label)
+	}
+	return s.CheckIndexLag()
+}

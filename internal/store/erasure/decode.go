@@ -51,7 +51,11 @@ func (d *stripeDecoder) decodeStripe(payloads []catalog.Extent) (decoded decoded
 			continue
 		}
 		candidate := d.reconstructData(sources)
-		if mismatches = append(mismatches, d.findMismatches(candidate)); decoded.data == nil {
+		var mismatch fragmentSet
+		if len(valid) > d.layout.DataCount { // The sources agree with their own result.
+			mismatch = d.findMismatches(candidate)
+		}
+		if mismatches = append(mismatches, mismatch); decoded.data == nil {
 			decoded.data = candidate
 		}
 		decoded.corrupt = slices.DeleteFunc(decoded.corrupt, func(payload catalog.Extent) bool {

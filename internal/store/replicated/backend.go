@@ -49,6 +49,7 @@ type Backend struct {
 	disk         *disk
 	rejectionLog rate.Sometimes
 	repairMemory *semaphore.Weighted // Of MaxBufferBytes.
+	isRefilling  atomic.Bool
 	largeBacklog atomic.Pointer[backlog]
 
 	ctx        context.Context

@@ -20,6 +20,8 @@ import (
 
 const (
 	maxPacksPerQuery = 256
+	// minRefillPackCount separates a refill from the repair of a few missed segments.
+	minRefillPackCount = 8
 	// maxConcurrentFetches overlaps the round trips and fsyncs of small packs.
 	maxConcurrentFetches = 8
 	// maxRepairRoundTime keeps a long repair from delaying garbage collection.
@@ -96,19 +98,26 @@ func (b *Backend) querySources(ctx context.Context, peers []peer.Replica, packs 
 	return sources
 }
 
+// IsRefilling reports whether this replica is fetching many packs, all of which its peers hold. Those should then serve the reads.
+func (b *Backend) IsRefilling() bool { return b.isRefilling.Load() }
+
 // repair fetches missing segments from the peers that hold them. It never gives up on a segment, because a disk that
 // is not mounted cannot be told from an empty one.
 func (b *Backend) repair(ctx context.Context, state *catalog.Catalog) error {
 	var failures error
 	startTime := time.Now()
+	isRefilling := false
+	defer func() { b.isRefilling.Store(isRefilling) }()
 	for packs := range slices.Chunk(b.listIncompletePacks(state), maxPacksPerQuery) {
 		peers := b.Peers.ListPeers()
 		sources := b.querySources(ctx, peers, packs)
 		unavailable := b.listUnavailable(packs, sources)
+		b.isRefilling.Store(len(packs) >= minRefillPackCount && len(unavailable) == 0)
 		fetchErr := b.fetchPacks(ctx, packs, sources)
 		failures = errors.Join(failures, fetchErr)
 		if len(unavailable) == 0 { // Otherwise the round continues, so that a batch without a source hides no pack after it.
 			if fetchErr != nil || time.Since(startTime) > maxRepairRoundTime {
+				isRefilling = fetchErr == nil
 				break
 			}
 			continue
