@@ -173,7 +173,7 @@ func (p *pipeline) storeSpanLocked(source *otlp.Source, span []byte, fields *otl
 	if fields.Kind == otlp.SpanKindConsumer {
 		p.RecordConsumerSpan()
 	}
-	p.AddSpan(source, fields.TraceID, span, kind)
+	p.AddScannedSpan(source, span, fields, kind)
 }
 
 // inspectSpan passes a stored span to the rules and the forwarder. The caller holds only ingestMutex.

@@ -160,8 +160,17 @@ func (b *Buffer) EvictAhead() bool {
 
 // AddSpan copies a valid span into the buffer. A span that is too large for the buffer has the effect of MarkDropped.
 func (b *Buffer) AddSpan(source *otlp.Source, id model.TraceID, span []byte, kind model.InputKind) {
+	b.addSpan(source, id, span, 0, kind)
+}
+
+// AddScannedSpan is AddSpan with the result of the span's validation, which saves a later scan.
+func (b *Buffer) AddScannedSpan(source *otlp.Source, span []byte, fields *otlp.SpanFields, kind model.InputKind) {
+	b.addSpan(source, fields.TraceID, span, ring.FindSpanLayout(span, fields), kind)
+}
+
+func (b *Buffer) addSpan(source *otlp.Source, id model.TraceID, span []byte, layout ring.SpanLayout, kind model.InputKind) {
 	b.trailer.input.recordSpan(b.clock.Now, kind)
-	b.handleRecord(id, b.ring.AddSpan(b.clock.Now, id, source, span, kind))
+	b.handleRecord(id, b.ring.AddSpan(b.clock.Now, id, source, span, layout, kind))
 }
 
 // AddEvent records an exact breadcrumb.

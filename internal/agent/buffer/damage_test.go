@@ -17,6 +17,7 @@ import (
 func (f *fixture) spillTrace(id model.TraceID) (spans [][]byte) {
 	for visitID := range uint64(30) {
 		spans = append(spans, f.addVisit(id, visitID+1, 1, 100_000)...)
+		f.arena.WaitForDisk(time.Minute) // A block would otherwise stay in memory while the disk is busy.
 		f.pinTrace(id)
 	}
 	f.evictEverything()

@@ -26,7 +26,7 @@ func (f *fixture) addSimilarSpans(id model.TraceID, numbers []uint64, kind model
 		random := rand.New(rand.NewPCG(id.Hash(), number))
 		span := &tracepb.Span{
 			TraceId: id[:], SpanId: binary.BigEndian.AppendUint64(nil, number+1), ParentSpanId: id[:8], Name: fmt.Sprint("step", number%3),
-			Kind: tracepb.Span_SpanKind(number % 6), StartTimeUnixNano: 1e18 + number, EndTimeUnixNano: 1e18 + 2*number,
+			Kind: tracepb.Span_SpanKind(number % 6), StartTimeUnixNano: 1e18 + (number+3)%12, EndTimeUnixNano: 1e18 + 100 + (number+2)%12,
 			Attributes: []*commonpb.KeyValue{makeAttribute("card", "secret"), makeAttribute("order", id.String())},
 		}
 		for index := range 4 {
@@ -48,14 +48,16 @@ type encodingProbe struct {
 	isOffered bool
 }
 
-func (probe *encodingProbe) StartEncoded(int) bool {
+func (probe *encodingProbe) CanTakeEncoded(int) bool {
 	probe.isOffered = true
 	return false
 }
 
-func (*encodingProbe) VisitOutline(*ring.Span, *ring.Outline) {}
+func (*encodingProbe) StartEncoded(*ring.Span, otlp.Interval) {}
 
-func (*encodingProbe) FinishEncoded([]byte) {}
+func (*encodingProbe) VisitOutline(*ring.Span, *ring.Outline, int) {}
+
+func (*encodingProbe) FinishEncoded([]byte, int, int) {}
 
 func (f *fixture) isOfferedEncoded(id model.TraceID) bool {
 	probe := &encodingProbe{spanVisitor: func(*otlp.Source, []byte) {}}
@@ -71,7 +73,7 @@ func listSourcedSpans(t *testing.T, data []byte) (spans []string) {
 	return spans
 }
 
-func TestPinOfEncodedFragmentEqualsPinOfRecentRecords(t *testing.T) {
+func TestPinOfEncodedSpansEqualsPinOfCopiedSpans(t *testing.T) {
 	numbers, id := []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 3}, makeTraceID(1)
 	redactSecret := func(o *Options) {
 		o.Redact = func(source *otlp.Source, span []byte) (*otlp.Source, []byte) {
@@ -94,8 +96,8 @@ func TestPinOfEncodedFragmentEqualsPinOfRecentRecords(t *testing.T) {
 		"resent by an SDK":   {kind: model.InputStock},
 	} {
 		t.Run(name, func(t *testing.T) {
-			pinVisit := func(isCompacted bool) *model.Report {
-				f := newFixture(t, test.changes...)
+			pinVisit := func(isCompacted bool, changes ...func(*Options)) *model.Report {
+				f := newFixture(t, append(changes, test.changes...)...)
 				f.SetIndexedAttributes(test.indexedKeys)
 				addOtherVisits := func(first uint64) {
 					for number := range uint64(400) {
@@ -117,15 +119,19 @@ func TestPinOfEncodedFragmentEqualsPinOfRecentRecords(t *testing.T) {
 				}
 				return f.pinTrace(id)
 			}
-			expected, actual := pinVisit(false), pinVisit(true)
-			require.Equal(t, listSourcedSpans(t, expected.Data), listSourcedSpans(t, actual.Data))
-			require.Equal(t, expected.Terms, actual.Terms)
-			require.Equal(t, expected.Flags, actual.Flags)
-			require.Equal(t, expected.SpanBytes, actual.SpanBytes)
-			require.Equal(t, expected.SeenSpanCount, actual.SeenSpanCount)
-			require.Zero(t, actual.EvictedSpanCount)
-			require.Equal(t, expected.StartUnixNano, actual.StartUnixNano)
-			require.Equal(t, expected.EndUnixNano, actual.EndUnixNano)
+			expected := pinVisit(false, func(o *Options) { // A redaction makes the pin copy each span.
+				o.Redact = func(source *otlp.Source, span []byte) (*otlp.Source, []byte) { return source, span }
+			})
+			for _, actual := range []*model.Report{pinVisit(false), pinVisit(true)} {
+				require.Equal(t, listSourcedSpans(t, expected.Data), listSourcedSpans(t, actual.Data))
+				require.Equal(t, expected.Terms, actual.Terms)
+				require.Equal(t, expected.Flags, actual.Flags)
+				require.Equal(t, expected.SpanBytes, actual.SpanBytes)
+				require.Equal(t, expected.SeenSpanCount, actual.SeenSpanCount)
+				require.Zero(t, actual.EvictedSpanCount)
+				require.Equal(t, expected.StartUnixNano, actual.StartUnixNano)
+				require.Equal(t, expected.EndUnixNano, actual.EndUnixNano)
+			}
 		})
 	}
 }

@@ -76,7 +76,12 @@ func (f *fixture) AddSpan(source *otlp.Source, id model.TraceID, span []byte, ki
 	for f.NeedsEviction() && !f.EvictAhead() {
 		f.arena.WaitForDisk(time.Minute)
 	}
-	f.Buffer.AddSpan(source, id, span, kind)
+	var fields otlp.SpanFields
+	if otlp.ScanSpan(span, &fields) == nil && fields.TraceID == id {
+		f.AddScannedSpan(source, span, &fields, kind)
+	} else {
+		f.Buffer.AddSpan(source, id, span, kind)
+	}
 }
 
 func (f *fixture) advanceTime(duration time.Duration) {

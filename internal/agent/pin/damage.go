@@ -100,7 +100,7 @@ type recopyingVisitor struct{ *transaction }
 
 func (recopyingVisitor) VisitBreadcrumbs([]byte) {}
 
-func (recopyingVisitor) StartEncoded(int) bool { return false }
+func (recopyingVisitor) CanTakeEncoded(int) bool { return false }
 
 func (visitor recopyingVisitor) VisitSpan(span *ring.Span) {
 	spanBytes := visitor.spanBytes

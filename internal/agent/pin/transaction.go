@@ -265,30 +265,28 @@ func (x *transaction) exceedsSizeLimit(addedBytes int) bool {
 
 func (x *transaction) willBeDiscarded() bool { return !x.firm && x.flags&model.ReportPinCapacity != 0 }
 
-// StartEncoded implements ring.EncodedVisitor.
-func (x *transaction) StartEncoded(spanBytes int) bool {
+// CanTakeEncoded implements ring.EncodedVisitor.
+func (x *transaction) CanTakeEncoded(spanBytes int) bool {
 	needsAttributes := len(x.extractor.indexedKeys) > 0 || x.redact != nil && (x.keepsSpans == nil || !x.keepsSpans())
-	if needsAttributes || x.exceedsSizeLimit(spanBytes) || x.willBeDiscarded() {
-		return false
-	}
+	return !needsAttributes && !x.exceedsSizeLimit(spanBytes) && !x.willBeDiscarded()
+}
+
+// StartEncoded implements ring.EncodedVisitor.
+func (x *transaction) StartEncoded(span *ring.Span, interval otlp.Interval) {
 	x.flushBlock()
-	x.prepareToCopy(spanBytes)
-	x.spanBytes += uint32(spanBytes)
-	return true
+	x.recordActivity(x.estimateStartTime(span, interval))
 }
 
 // VisitOutline implements ring.EncodedVisitor.
-func (x *transaction) VisitOutline(span *ring.Span, outline *ring.Outline) {
+func (x *transaction) VisitOutline(span *ring.Span, outline *ring.Outline, spanCount int) {
 	x.extractor.describeOutline(&x.state, span, &span.Source, outline)
-	if x.encoder.Len() == 0 { // The outlines share their interval, and the first has the earliest arrival.
-		x.recordActivity(x.estimateStartTime(span, outline.Interval))
-	}
-	x.encoder.AddEncodedSpan(&span.Source)
+	x.encoder.AddEncodedSpans(&span.Source, spanCount)
 }
 
 // FinishEncoded implements ring.EncodedVisitor.
-func (x *transaction) FinishEncoded(sequence []byte) {
-	x.storeBlock(x.encoder.AppendEncodedBlock(x.block, sequence))
+func (x *transaction) FinishEncoded(sequence []byte, spanBytes, longLiteralBytes int) {
+	x.spanBytes += uint32(spanBytes)
+	x.storeBlock(x.encoder.AppendEncodedBlock(x.block, sequence, longLiteralBytes))
 }
 
 // estimateStartTime returns a time at which a span had not started yet. Its clock may be wrong, so it counts as having waited

@@ -36,7 +36,7 @@ const (
 // compactor holds the block that is being built. It is empty between calls of Ring methods, so it needs no recovery.
 type compactor struct {
 	compressor         compressor
-	encoder            fragmentEncoder
+	encodingChoice     encodingChoice
 	block              []byte
 	stagedBytes        int             // The size of block if no span had been discarded, plus that of renewed sources.
 	smallBlockCount    int             // The number of next blocks with the target smallBlockBytes.
@@ -131,7 +131,7 @@ func (r *Ring) stageSpans(staged *fragment) {
 	s, startPosition := &r.compactor, r.summaries.head
 	s.spanSources = s.spanSources[:0]
 	for _, record := range s.spanRecords {
-		source := r.renewSource(binary.LittleEndian.Uint64(record.getPayload()))
+		source := r.renewSource(record.getSourcePosition())
 		s.spanSources = append(s.spanSources, source)
 		if source >= r.summaries.tail && (staged.oldestSource == 0 || source < staged.oldestSource) {
 			staged.oldestSource = source
@@ -139,11 +139,7 @@ func (r *Ring) stageSpans(staged *fragment) {
 	}
 	s.stagedBytes += int(r.summaries.head - startPosition) // Renewed sources precede all fragments of the block.
 
-	isEncoded := false
-	if s.compressor.mode != CompressionNone {
-		s.block, isEncoded = s.encoder.appendFragment(s.block, s.spanRecords, s.spanSources)
-	}
-	if isEncoded {
+	if r.stageEncodedFragment() {
 		return
 	}
 	var previousSource uint64
@@ -190,8 +186,8 @@ func (r *Ring) flushBlock() {
 	if len(s.fragments) == 0 {
 		return
 	}
-	kind, body := s.compressor.compressBlock(s.block, len(s.block)-s.encoder.blockBytes)
-	s.encoder.finishBlock(len(s.block), len(body))
+	kind, body := s.compressor.compressBlock(s.block, len(s.block)-s.encodingChoice.blockBytes)
+	s.encodingChoice.finishBlock(len(s.block), len(body))
 	blockPosition := r.appendFrame(&r.spans, kind, WatchNone, body)
 	for index := range s.fragments {
 		s.fragments[index].blockPosition = blockPosition

@@ -40,7 +40,7 @@ func TestRenewalOfLargeSourcesEvictsNothingUnlessTheRingIsFull(t *testing.T) {
 			_, _ = random.Read(span)
 			spansTail, summariesTail := r.spans.tail, r.summaries.tail
 			now, ids = now+1, append(ids, id)
-			if r.AddSpan(now, id, source, span, model.InputLibrary); r.spans.tail != spansTail || r.summaries.tail != summariesTail {
+			if r.AddSpan(now, id, source, span, 0, model.InputLibrary); r.spans.tail != spansTail || r.summaries.tail != summariesTail {
 				require.Failf(t, "AddSpan has evicted records", "span %d, %+v", now, test)
 			}
 		}

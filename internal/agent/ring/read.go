@@ -1,7 +1,6 @@
 package ring
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
@@ -47,8 +46,9 @@ type ReadResult struct {
 
 // traceReader is the state of one call of ReadTrace, and memory that calls reuse.
 type traceReader struct {
-	visitor Visitor
-	result  ReadResult
+	visitor        Visitor
+	encodedVisitor EncodedVisitor // The same, or nil.
+	result         ReadResult
 	// The numbers of the last record and the last span that were delivered, skipped or found evicted.
 	recordNumber, spanNumber uint32
 	remainingBytes           int
@@ -62,6 +62,9 @@ type traceReader struct {
 	spanScratch   []byte
 	outlines      outlineReader
 	fields        fieldcodec.Decoder
+	encoded       encodedSpans
+	spanRecords   []*recordHeader
+	spanSources   []uint64
 }
 
 // ReadTrace passes to visitor the records of a trace that after does not count. after is the Summary of an earlier
@@ -70,6 +73,7 @@ func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, maxBytes int, 
 	reader, fingerprint := &r.reader, id.Fingerprint()
 	newest, _ := r.recent.findNewest(id, fingerprint)
 	reader.visitor, reader.result = visitor, ReadResult{}
+	reader.encodedVisitor, _ = visitor.(EncodedVisitor)
 	current := &reader.result.Summary
 	reader.result.Watch = r.readState(id, fingerprint, newest, current)
 	if after.ID != current.ID {
@@ -82,6 +86,18 @@ func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, maxBytes int, 
 	if uint32(recentCount) < current.RecordCount-after.RecordCount {
 		r.collectFragmentPositions(id, fingerprint)
 	}
+	if len(reader.positions) > recentCount || !r.deliverRecordsEncoded() {
+		r.deliverPositions(recentCount)
+	}
+	reader.skipRecordsThrough(reader.result.Summary.RecordCount)
+	reader.skipSpansThrough(reader.result.Summary.SpanCount)
+	reader.releaseLargeBuffers()
+	return &reader.result
+}
+
+// deliverPositions delivers reader.positions up to the limit. The first recentCount are in the recent log.
+func (r *Ring) deliverPositions(recentCount int) {
+	reader := &r.reader
 	for index, position := range slices.Backward(reader.positions) {
 		var delivered *summary.Summary
 		if index < recentCount {
@@ -94,10 +110,6 @@ func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, maxBytes int, 
 			break
 		}
 	}
-	reader.skipRecordsThrough(reader.result.Summary.RecordCount)
-	reader.skipSpansThrough(reader.result.Summary.SpanCount)
-	reader.releaseLargeBuffers()
-	return &reader.result
 }
 
 func (reader *traceReader) releaseLargeBuffers() {
@@ -150,17 +162,21 @@ func (reader *traceReader) skipSpansThrough(number uint32) {
 	}
 }
 
-func (r *Ring) deliverRecord(record *recordHeader) *summary.Summary {
-	reader, payload := &r.reader, record.getPayload()
+func (reader *traceReader) passRecord(record *recordHeader) {
 	reader.skipRecordsThrough(record.summary.RecordCount - 1)
 	reader.recordNumber = record.summary.RecordCount
+}
+
+func (r *Ring) deliverRecord(record *recordHeader) *summary.Summary {
+	reader, payload := &r.reader, record.getPayload()
+	reader.passRecord(record)
 	switch record.kind {
 	case kindEvent:
 		reader.visitor.VisitBreadcrumbs(payload)
 	case kindExactSpan, kindHintSpan:
 		reader.span.Data, reader.span.ArrivedAt, reader.span.IsHint = payload[sourcePositionBytes:], record.arrivedAt, record.kind == kindHintSpan
 		reader.span.ArrivedBy = record.arrivedAt
-		r.deliverSpan(record.summary.SpanCount, binary.LittleEndian.Uint64(payload))
+		r.deliverSpan(record.summary.SpanCount, record.getSourcePosition())
 	}
 	return &record.summary
 }
@@ -172,7 +188,7 @@ func (r *Ring) deliverFragment(position uint64) *summary.Summary {
 	reader.visitor.VisitBreadcrumbs(found.breadcrumbs)
 
 	if content := r.readEntries(found); len(content) > 0 && content[0] == encodedMarker {
-		r.deliverEncodedFragment(found, content[1:])
+		r.deliverEncodedFragment(found, content)
 	} else {
 		r.deliverEntries(found, content)
 	}

@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"unsafe"
@@ -14,7 +15,7 @@ import (
 type recordKind uint8
 
 const (
-	kindExactSpan recordKind = iota + 1 // The payload is a source position and a span.
+	kindExactSpan recordKind = iota + 1 // The payload is a word with a source position and a SpanLayout, and a span.
 	kindHintSpan                        // The same, for a span that no visit counts.
 	kindEvent                           // The payload is the output of summary.AppendEvent.
 	kindRejection                       // No payload.
@@ -26,6 +27,7 @@ const (
 	recordHeaderBytes   = uint64(unsafe.Sizeof(recordHeader{}))
 	recordAlignment     = 8
 	sourcePositionBytes = 8
+	sourcePositionBits  = 48 // The SpanLayout is above them.
 	// paddingMarker in place of payloadBytes says that the next record is at the start of the log's memory.
 	paddingMarker = math.MaxUint32
 )
@@ -69,6 +71,14 @@ func (h *recordHeader) getBytes() []byte {
 
 func (h *recordHeader) getPayload() []byte { return h.getBytes()[recordHeaderBytes:] }
 
+func (h *recordHeader) getSourcePosition() uint64 {
+	return binary.LittleEndian.Uint64(h.getPayload()) % (1 << sourcePositionBits)
+}
+
+func (h *recordHeader) getLayout() SpanLayout {
+	return SpanLayout(binary.LittleEndian.Uint64(h.getPayload()) >> sourcePositionBits)
+}
+
 func (h *recordHeader) getSpan() []byte { return h.getPayload()[sourcePositionBytes:] }
 
 func (h *recordHeader) isSpan() bool { return h.kind == kindExactSpan || h.kind == kindHintSpan }
@@ -102,7 +112,7 @@ func (h *recordHeader) applyKind() {
 // recentLog is a circular log in which every record is contiguous.
 type recentLog struct {
 	*bounds
-	data  []byte
+	data  []byte // Its capacity and the header of its first record are the padding that package fieldcodec needs.
 	index index
 	// lapStart is the position of data[0] in the lap that contains the head.
 	lapStart uint64
@@ -140,6 +150,11 @@ func (l *recentLog) advanceHead(sizeBytes uint64) {
 
 func (l *recentLog) getRecord(position uint64) *recordHeader {
 	return mapped.View[recordHeader](l.getBytesFrom(position))
+}
+
+// getSpanOffset returns the index in data of the span of one of the log's records.
+func (l *recentLog) getSpanOffset(record *recordHeader) int {
+	return int(uintptr(unsafe.Pointer(record))-uintptr(unsafe.Pointer(unsafe.SliceData(l.data)))) + int(recordHeaderBytes) + sourcePositionBytes
 }
 
 func (l *recentLog) appendPadding() {

@@ -88,6 +88,7 @@ type Ring struct {
 	fragments index // Over the summary log.
 	sources   sourceTable
 	compactor compactor
+	encoder   spanEncoder
 	demand    demandState
 	reader    traceReader
 	// overwritten receives each fragment before it is evicted. It is nil until ReserveTail.
@@ -118,8 +119,9 @@ func New(memory []byte, compression Compression) *Ring {
 	r.recent = recentLog{
 		bounds: &r.header.recent,
 		index:  mapped.Cut[bucket](&memory, recentBytes/recentBytesPerBucket),
-		data:   mapped.Cut[byte](&memory, recentBytes),
 	}
+	r.recent.data = memory[:recentBytes]
+	memory = memory[recentBytes:]
 	r.fragments = mapped.Cut[bucket](&memory, (len(memory)+2*min(len(memory), denseIndexBytes))/poolBytesPerBucket)
 	pageTableLength := 1 << bits.Len(uint(len(memory)/pageBytes))
 	r.spans = pagedLog{bounds: &r.header.spans, pool: &r.pool, pages: mapped.Cut[uint32](&memory, pageTableLength)}
@@ -147,8 +149,8 @@ func (r *Ring) CanHold(source *otlp.Source, span []byte) bool {
 	return getRecordSize(sourcePositionBytes+len(span)+len(source.Resource)+len(source.Scope)) <= uint64(len(r.recent.data))
 }
 
-// AddSpan appends a span. A span that is larger than the recent log is recorded as rejected.
-func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, span []byte, input model.InputKind) LateRecord {
+// AddSpan appends a span. layout may be zero. A span that is larger than the recent log is recorded as rejected.
+func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, span []byte, layout SpanLayout, input model.InputKind) LateRecord {
 	if !r.CanHold(source, span) {
 		return r.AddRejection(now, id)
 	}
@@ -162,7 +164,7 @@ func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, 
 	payload := r.reserveRecord(sourcePositionBytes + len(span))
 	sourcePosition := r.internSource(source, input == model.InputPlugin) // After the compaction, which could evict it.
 	*r.getSourceUseTime(sourcePosition) = now
-	binary.LittleEndian.PutUint64(payload, sourcePosition)
+	binary.LittleEndian.PutUint64(payload, uint64(layout)<<sourcePositionBits|sourcePosition)
 	copy(payload[sourcePositionBytes:], span)
 	return r.commitRecord(now, id, kind, len(payload))
 }

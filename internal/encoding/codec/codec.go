@@ -77,6 +77,9 @@ func (r *Reader) ReadRaw(length int) []byte {
 	return r.data[start:r.offset:r.offset]
 }
 
+// ReadRest reads all remaining bytes.
+func (r *Reader) ReadRest() []byte { return r.ReadRaw(len(r.data) - r.offset) }
+
 // ReadUint8 reads one byte.
 func (r *Reader) ReadUint8() uint8 {
 	if !r.HasMore() {

@@ -65,7 +65,7 @@ type sourceCache struct {
 
 // AddSpan copies a span, and its source if that differs from the previous span's, into the current block.
 func (e *Encoder) AddSpan(source *otlp.Source, span []byte) {
-	e.AddEncodedSpan(source)
+	e.AddEncodedSpans(source, 1)
 	e.entries = binary.AppendUvarint(e.entries, uint64(len(span))<<1)
 	if e.Len() <= fieldcodec.MaxBytes {
 		e.spans = append(e.spans, spanRange{len(e.entries), len(e.entries) + len(span)})
@@ -73,20 +73,20 @@ func (e *Encoder) AddSpan(source *otlp.Source, span []byte) {
 	e.entries = append(bufferpool.GrowScratch(e.entries, len(span)), span...)
 }
 
-// AddEncodedSpan records the source of the next span in the sequence that AppendEncodedBlock will take. A block cannot mix it
+// AddEncodedSpans records the source of the next spans in the sequence that AppendEncodedBlock will take. A block cannot mix it
 // with AddSpan, and Len must stay within fieldcodec.MaxBytes.
-func (e *Encoder) AddEncodedSpan(source *otlp.Source) {
+func (e *Encoder) AddEncodedSpans(source *otlp.Source, spanCount int) {
 	if len(e.runs) == 0 {
 		e.entries = fieldcodec.StartInput(e.entries)
 	} else if last := &e.runs[len(e.runs)-1]; bytes.Equal(source.Scope, e.entries[last.scopeStart:last.scopeEnd]) &&
 		bytes.Equal(source.Resource, e.entries[last.resourceStart:last.resourceEnd]) {
-		last.spanCount++
+		last.spanCount += spanCount
 		return
 	}
 	e.entries = append(binary.AppendUvarint(e.entries, uint64(len(source.Resource))<<1|1), source.Resource...)
 	resourceEnd := len(e.entries)
 	e.entries = codec.AppendBytes(e.entries, source.Scope)
-	e.runs = append(e.runs, sourceRun{resourceEnd - len(source.Resource), resourceEnd, len(e.entries) - len(source.Scope), len(e.entries), 1})
+	e.runs = append(e.runs, sourceRun{resourceEnd - len(source.Resource), resourceEnd, len(e.entries) - len(source.Scope), len(e.entries), spanCount})
 }
 
 // Len returns the uncompressed size of the current block in bytes.
@@ -114,11 +114,12 @@ func (e *Encoder) AppendBlock(dst []byte) []byte {
 	return e.finishBlock(dst, tagEntries, e.entries[fieldcodec.PaddingBytes:], sizeBytes)
 }
 
-// AppendEncodedBlock is AppendBlock after AddEncodedSpan. spans is a sequence of package fieldcodec with a span for each call.
-func (e *Encoder) AppendEncodedBlock(dst, spans []byte) []byte {
+// AppendEncodedBlock is AppendBlock after AddEncodedSpans. spans is their sequence of package fieldcodec, which has
+// longLiteralBytes of long values.
+func (e *Encoder) AppendEncodedBlock(dst, spans []byte, longLiteralBytes int) []byte {
 	e.encodeSources()
 	e.content = append(e.content, spans...)
-	return e.finishBlock(dst, tagSplitSequences, e.content, e.sources.longLiteralBytes)
+	return e.finishBlock(dst, tagSplitSequences, e.content, e.sources.longLiteralBytes+longLiteralBytes)
 }
 
 // finishBlock appends a block. literalBytes is the part of content that MinLZ may shorten.
