@@ -42,7 +42,8 @@ These failed only with a load average above 200 on 32 cores, and are unchanged:
 
 | Test | Cause |
 |---|---|
-| `TestSimulatorCompletesSmoke`, `TestCertificatesRotateUnderLoad` | The cluster refused triggers or answered 503. |
+| `TestSimulatorCompletesSmoke` | The cluster refused triggers or answered 503. |
+| `TestCertificatesRotateUnderLoad` | [Every connection needs a new handshake at once](handshake-collapse.md). The outage is shorter now, but can still pass a trigger's 8 s. |
 
 The S3 test server names its sockets in `/tmp` by port, so runs in different network namespaces of one machine can remove each other's sockets.
 

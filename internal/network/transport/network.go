@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	dialTimeout       = 10 * time.Second // Includes the TLS handshake.
+	dialTimeout       = 10 * time.Second // For the TCP connection, and again for the TLS handshake.
 	readHeaderTimeout = 20 * time.Second
 	// The client closes an idle connection first, so that it never sends a request on one that the server closes.
 	clientIdleTimeout         = 10 * time.Second
@@ -58,12 +58,13 @@ type Network struct {
 	dialer      net.Dialer
 	credentials *reload.Value[*credentials] // Nil without credentials.
 	connections *connectionSet
+	handshakes  handshakeLimiter
 	client      *http.Client
 }
 
 // New loads the credentials of config, which must have been issued for role.
 func New(config Config, role Role) (*Network, error) {
-	network := &Network{insecure: config.Insecure, dialer: net.Dialer{Control: limitUnsentBytes}}
+	network := &Network{insecure: config.Insecure, dialer: net.Dialer{Timeout: dialTimeout, Control: limitUnsentBytes}}
 	if config.SourceAddress != "" {
 		source, err := netip.ParseAddr(config.SourceAddress)
 		if err != nil {
@@ -73,6 +74,7 @@ func New(config Config, role Role) (*Network, error) {
 	}
 	if config.CredentialsDirectory != "" {
 		var err error
+		network.handshakes.queues = map[handshakeKey]*handshakeQueue{}
 		network.connections = &connectionSet{peers: map[*recordSocket]peerIdentity{}}
 		if network.credentials, err = watchCredentials(config.CredentialsDirectory, role, network.connections); err != nil {
 			return nil, err
@@ -121,9 +123,11 @@ func (network *Network) Listen(address string) (net.Listener, error) {
 
 // Dial connects to the cluster listener of a coordinator.
 func (network *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	socket, err := network.dialer.DialContext(ctx, "tcp", address)
+	return network.dial(ctx, handshakeKey{address: address})
+}
+
+func (network *Network) dial(ctx context.Context, key handshakeKey) (net.Conn, error) {
+	socket, err := network.dialer.DialContext(ctx, "tcp", key.address)
 	if err != nil {
 		return nil, err
 	}
@@ -132,8 +136,7 @@ func (network *Network) Dial(ctx context.Context, address string) (net.Conn, err
 	}
 	tracked := &recordSocket{Conn: socket, connections: network.connections}
 	connection := tls.Client(tracked, network.connections.newTrackingConfig(network.credentials.Get().tlsConfig, tracked))
-	if err := connection.HandshakeContext(ctx); err != nil {
-		tracked.Close()
+	if err := network.handshakes.runHandshake(ctx, key, connection); err != nil {
 		return nil, err
 	}
 	return connection, nil

@@ -47,7 +47,7 @@ func negotiateProtocol(offered string) (string, error) {
 func (network *Network) DialStream(ctx context.Context, address, path string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, upgradeTimeout)
 	defer cancel()
-	connection, err := network.Dial(ctx, address)
+	connection, err := network.dial(ctx, handshakeKey{address: address, isStream: true})
 	if err != nil {
 		return nil, err
 	}

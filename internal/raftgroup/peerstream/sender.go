@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -31,12 +32,12 @@ const (
 	queueLength       = 4096
 	keepaliveInterval = 300 * time.Millisecond
 	livenessTimeout   = 1500 * time.Millisecond
-	dialTimeout       = time.Second
+	maxMessageAge     = time.Second // The messages that waited for a longer dial are dropped.
 	redialInterval    = 50 * time.Millisecond
 	idleTimeout       = time.Minute
 )
 
-// DialFunc opens a stream to the Receive call of the node at address.
+// DialFunc opens a stream to the Receive call of the node at address. It has its own timeout.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
 // Sender keeps two streams to each peer, so that heartbeats and votes never wait behind entries.
@@ -127,22 +128,34 @@ func (s *Sender) closeIdleStreams() {
 func (s *Sender) runStream(ctx context.Context, address string, running *stream) {
 	queue := running.queue
 	for {
-		dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-		conn, err := s.dial(dialContext, address)
-		cancel()
+		startedAt := time.Now()
+		conn, err := s.dialHedged(ctx, address)
 		if err == nil {
+			if time.Since(startedAt) > maxMessageAge {
+				discardMessages(queue)
+			}
 			running.isConnected.Store(true)
 			if err := serveConnection(ctx, conn, queue); ctx.Err() == nil {
 				s.logger.Info("raft stream closed", "peer", address, "error", err)
 			}
 		}
 		running.isConnected.Store(false)
-		for len(queue) > 0 {
-			<-queue
-		}
+		discardMessages(queue)
 		if !wait.Sleep(ctx, redialInterval) {
 			return
 		}
+	}
+}
+
+// dialHedged has no short timeout. With one, nodes that are short of CPU abandon every TLS handshake and never connect.
+func (s *Sender) dialHedged(ctx context.Context, address string) (net.Conn, error) {
+	dial := wire.Dialer(func(ctx context.Context, address, _ string) (net.Conn, error) { return s.dial(ctx, address) })
+	return dial.DialHedged(ctx, address, "")
+}
+
+func discardMessages(queue <-chan *raftpb.Message) {
+	for len(queue) > 0 {
+		<-queue
 	}
 }
 
