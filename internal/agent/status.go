@@ -24,6 +24,7 @@ type status struct {
 	HistorySeconds   float64         `json:"history_s"`
 	Wrapped          bool            `json:"wrapped"`
 	PinCount         uint64          `json:"pin_count"`
+	WaitingPinCount  int             `json:"waiting_pin_count"`
 	PinnedBytes      uint64          `json:"pinned_bytes"`
 	PinCapacityBytes uint64          `json:"pin_capacity_bytes"`
 	PinPressure      float64         `json:"pin_pressure"`
@@ -59,6 +60,7 @@ func (a *Agent) getStatus() (result status, isOwner bool) {
 			result.PinCount, result.PinPressure = host.PinCount, host.PinPressure
 			result.PinnedBytes, result.PinCapacityBytes = host.PinnedBytes, host.PinCapacityBytes
 			result.RuleDrops = host.RuleDrops
+			result.WaitingPinCount = p.GetWaitingPinCount()
 		})
 	})
 	for _, mutex := range []*sync.Mutex{&a.settings.rulesMutex, &p.ingestMutex, &p.mutex} {
@@ -96,6 +98,7 @@ func (collector statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("retrace_agent_history_seconds", "Age of the oldest span in the ring.", current.HistorySeconds)
 	emitGauge("retrace_agent_ring_wrapped", "1 once the ring has overwritten spans.", toNumber[current.Wrapped])
 	emitGauge("retrace_agent_pins", "Traces that are pinned.", float64(current.PinCount))
+	emitGauge("retrace_agent_waiting_pins", "Pins whose trigger is deferred.", float64(current.WaitingPinCount))
 	emitGauge("retrace_agent_pinned_bytes", "Bytes of firm pins, in memory and spilled.", float64(current.PinnedBytes))
 	emitGauge("retrace_agent_pin_pressure_ratio", "Used share of the scarcest pin resource.", current.PinPressure)
 	emitGauge("retrace_agent_producer_queues", "Shared-memory queues of service processes.", float64(current.ProducerCount))

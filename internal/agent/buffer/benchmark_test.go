@@ -168,6 +168,60 @@ func BenchmarkPin(b *testing.B) {
 	}
 }
 
+// BenchmarkHotHost is a host that triggers each of its 100,000 small visits per second. One operation is 500 of them. The feed
+// follows after 100 ms, and the answer and the release after 400 ms.
+func BenchmarkHotHost(b *testing.B) {
+	const batchSize, feedDelay, releaseDelay = 500, 20, 80
+	load := newTraffic(b, trafficShape{"random", 2, 160, 100_000}, 128e6, ring.CompressionDelayed)
+	var (
+		ids      [releaseDelay][batchSize]model.TraceID
+		releases [releaseDelay][]model.Release
+		feed     = model.Feed{Credit: unlimitedCredit}
+		ack      model.FeedAck
+	)
+	forEachTrace := func(batch []model.TraceID, visit func(index int)) {
+		for index := range batch {
+			if index%keyBatchSize == 0 {
+				load.PrefetchForPins(batch[index:min(index+keyBatchSize, len(batch))])
+			}
+			visit(index)
+		}
+	}
+	step := 0
+	runStep := func() {
+		step++
+		batch := ids[step%releaseDelay][:]
+		forEachTrace(batch, func(index int) { load.ResolveProvisional(batch[index], model.OutcomeAccepted) })
+		due := releases[step%releaseDelay]
+		forEachTrace(batch[:len(due)], func(index int) { load.Release(&due[index]) })
+		for index := range batch {
+			batch[index] = makeTraceID(load.writeStep())
+		}
+		forEachTrace(batch, func(index int) { load.PinProvisional(batch[index]) })
+
+		matched := (step + releaseDelay - feedDelay) % releaseDelay
+		feed.From, feed.To, feed.Keys, releases[matched] = feed.To, feed.To+1, feed.Keys[:0], releases[matched][:0]
+		for _, id := range &ids[matched] {
+			feed.Keys = feed.Keys.Append(id.FeedKey())
+		}
+		send := func(report *model.Report) {
+			releases[matched] = append(releases[matched], model.Release{
+				TraceID: report.TraceID, TriggerIndex: report.TriggerIndex, PinID: report.PinID, Version: report.Version, Final: true,
+			})
+		}
+		load.HandleFeed(&feed, send, &ack)
+		load.FlushReports(func(*model.Report) {})
+	}
+	for range 5 * releaseDelay {
+		runStep()
+	}
+	for b.Loop() {
+		runStep()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*batchSize), "ns/trigger")
+	b.ReportMetric(float64(load.GetStatus().PinCount), "pins")
+}
+
 // BenchmarkFeed handles batches of triggers that no buffer holds. The 64 MB buffers take turns, as on a machine with many
 // agents, so that each batch finds a cold CPU cache.
 func BenchmarkFeed(b *testing.B) {

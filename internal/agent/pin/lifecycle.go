@@ -85,6 +85,9 @@ func (t *Table) answerRequest(index uint32, request *model.PinRequest) *model.Re
 		}
 		x.triggerIndex, x.modified = request.TriggerIndex, true
 	}
+	if x.chargedBytes > 0 {
+		t.spillBlocks(arena.Bulk)
+	}
 	t.refreshPin(index)
 	t.checkForgottenArrival(index)
 	if t.commitPin(index) {
@@ -309,3 +312,29 @@ func (t *Table) chargeProvisional(oldBytes, newBytes int) {
 	t.provisionalBytes += newBytes - oldBytes
 	t.provisionalCount += min(newBytes, 1) - min(oldBytes, 1)
 }
+
+// spillBlocks moves the blocks that the current pin wrote while it was provisional out of the arena's memory, if new ones with this
+// priority would spill. The memory then holds more state records, which unlike blocks are read again for the release.
+func (t *Table) spillBlocks(priority arena.Priority) {
+	x := &t.current
+	sizeBytes := int(x.endOffset - x.releasedOffset)
+	if sizeBytes == 0 || sizeBytes > targetBlockBytes || !t.Arena.PrefersSpill(priority) || t.getWritableBytes() < sizeBytes {
+		return
+	}
+	var moved []storedBlock
+	for _, stored := range x.blocks {
+		var reference arena.Reference
+		if content, isValid := t.appendBlock(x.block[:0], stored); isValid {
+			x.block = content[:0]
+			reference = t.Arena.Write(content, priority)
+		}
+		if reference == 0 {
+			x.freeBlocks(moved)
+			return
+		}
+		moved = append(moved, storedBlock{reference, stored.sizeBytes})
+	}
+	x.releasedBlocks = append(x.releasedBlocks, x.blocks...)
+	x.addedBlockCount = copy(x.blocks, moved)
+}
+

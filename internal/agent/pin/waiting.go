@@ -48,7 +48,7 @@ func (t *Table) PinWaiting(id model.TraceID) bool {
 	t.startWaiting(index, maxWaitDuration)
 	t.current.isWaiting = true
 	t.current.modified = true
-	t.spillBlocks()
+	t.spillBlocks(arena.Cold)
 	if !t.refreshAndCommit(index) || !t.getSlot(index).hasAny(slotWaiting) {
 		return false
 	}
@@ -82,30 +82,6 @@ func (t *Table) wakePin(index uint32) {
 		t.wokenCount++
 		t.markUnreported(index)
 	}
-}
-
-// spillBlocks moves the blocks that the current pin wrote while it was provisional out of the arena's memory, if that is needed.
-func (t *Table) spillBlocks() {
-	x := &t.current
-	sizeBytes := int(x.endOffset - x.releasedOffset)
-	if sizeBytes == 0 || sizeBytes > targetBlockBytes || !t.Arena.PrefersSpill(arena.Cold) || t.getWritableBytes() < sizeBytes {
-		return
-	}
-	var moved []storedBlock
-	for _, stored := range x.blocks {
-		var reference arena.Reference
-		if content, isValid := t.appendBlock(x.block[:0], stored); isValid {
-			x.block = content[:0]
-			reference = t.Arena.Write(content, arena.Cold)
-		}
-		if reference == 0 {
-			x.freeBlocks(moved)
-			return
-		}
-		moved = append(moved, storedBlock{reference, stored.sizeBytes})
-	}
-	x.releasedBlocks = append(x.releasedBlocks, x.blocks...)
-	x.addedBlockCount = copy(x.blocks, moved)
 }
 
 // StartDrain wakes every pin, at the pace of their releases, and lets no further one wait.
