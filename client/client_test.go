@@ -16,7 +16,7 @@ func buildBatch() (traces []*Trace, ids []TraceID, encoded []byte) {
 	at := time.UnixMicro(1_800_000_000_000_001).UTC()
 	traces = []*Trace{nil, {
 		TraceID: TraceID{2}, Status: StatusIncomplete, Evidence: "exact", Revision: 300, Broadcast: true, FinishedAt: at.Add(time.Second),
-		Triggers: []Trigger{{"slow", "a", at}},
+		Triggers: []Trigger{{Name: "slow", Host: "a", AcceptedAt: at}},
 		Hosts:    []Host{{"a", 2, at.Add(time.Millisecond)}, {"b", 1000, at}},
 		Missing: []Missing{
 			{Host: "c", Reason: "evicted", Confirmed: true, Detail: "1 of 2 spans overwritten"},

@@ -88,6 +88,8 @@ type Trigger struct {
 	Name       string    `json:"name"`
 	Host       string    `json:"host"`
 	AcceptedAt time.Time `json:"accepted_at"`
+	// Weight is the count of matches of a rate-limited rule for which the trigger stands. Zero means one. GetTrace sets it.
+	Weight uint32 `json:"weight,omitempty"`
 }
 
 // Host is one host's part of a trace. PinnedAt is on that host's clock.

@@ -89,7 +89,7 @@ func (a *Agent) executeCall(call *takeover.Call, sockets []*os.File) (result tak
 	case trigger != nil && trigger.Related != nil:
 		result.RelatedIDs = a.submitRelated(trigger.TraceID, trigger.Name, *trigger.Related)
 	case trigger != nil:
-		result.Outcome = a.submitTrigger(context.Background(), model.TriggerRequest{ID: trigger.ID, TraceID: trigger.TraceID, Name: trigger.Name, Age: trigger.Age})
+		result.Outcome = a.submitTrigger(context.Background(), model.TriggerRequest{ID: trigger.ID, TraceID: trigger.TraceID, Name: trigger.Name})
 	case call.ForwardRequest != nil && a.pipeline.forwarder == nil:
 		err = errors.New("--forward-endpoint is not set")
 	case call.ForwardRequest != nil:

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
@@ -21,7 +20,7 @@ func (a *Agent) submitHTTPTrigger(ctx context.Context, request model.TriggerRequ
 // submitTrigger waits for the outcome of a trigger, which is model.OutcomeUnknown if ctx ends first. A successor repeats a
 // trigger that the takeover interrupted.
 func (a *Agent) submitTrigger(ctx context.Context, request model.TriggerRequest) model.Outcome {
-	outcomes, startedAt := make(outcomeChannel, 1), time.Now()
+	outcomes := make(outcomeChannel, 1)
 	// An HTTP server reads the connection while its handler runs, so the connection does not show that the trigger waits.
 	releaseGate := a.pipeline.gate.Hold()
 	connlimit.ExemptConnection(ctx)
@@ -37,10 +36,7 @@ func (a *Agent) submitTrigger(ctx context.Context, request model.TriggerRequest)
 			return model.OutcomeUnknown
 		}
 	}
-	if isSubmitted || request.Age > 0 {
-		request.Age += time.Since(startedAt)
-	}
-	result, err := a.relayCall(ctx, &takeover.Call{Trigger: &takeover.Trigger{ID: request.ID, TraceID: request.TraceID, Name: request.Name, Age: request.Age}})
+	result, err := a.relayCall(ctx, &takeover.Call{Trigger: &takeover.Trigger{ID: request.ID, TraceID: request.TraceID, Name: request.Name}})
 	if err != nil || isSubmitted && !result.Outcome.IsAccepted() {
 		return model.OutcomeUnknown // An attempt may have been recorded.
 	}

@@ -77,7 +77,7 @@ func newFakeBackend() *fakeBackend {
 	failed.Events = []*tracepb.Span_Event{{Name: "retry", TimeUnixNano: failed.EndTimeUnixNano}}
 	backend.addTrace(completeTrace, nil, newSpan("checkout", 1, 0))
 	backend.addTrace(incompleteTrace, []manifest.Missing{
-		{Host: "agent-3", Reason: model.ReasonEvicted, Confirmed: true, Detail: "5 of 12 spans overwritten"},
+		{Host: "agent-3", Reason: model.ReasonEvicted, Confirmed: true, Cause: manifest.CauseEvicted, LostSpanCount: 5, TotalSpanCount: 12},
 		{Host: "agent-4", Reason: model.ReasonUnreachable},
 	}, newSpan("checkout", 1, 0), failed)
 	return backend

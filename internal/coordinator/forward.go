@@ -35,9 +35,6 @@ type shardOperation[Request, Response any] struct {
 	serve   func(*replica, context.Context, Request) (Response, error)
 }
 
-// agedRequest gets the time since its first attempt before each attempt after one that may have taken effect.
-type agedRequest interface{ setAge(time.Duration) }
-
 type forwardedRequest[Request any] struct {
 	Shard   int
 	Request Request
@@ -77,9 +74,6 @@ func (o shardOperation[Request, Response]) run(
 	forwarded, startedAt := forwardedRequest[Request]{Shard: shard, Request: request, CanFailOver: true}, time.Now()
 	for deadline := startedAt.Add(shardTimeout - attemptTimeout); ; time.Sleep(retryInterval) {
 		for _, node := range n.listReplicaNodes(shard) {
-			if request, hasAge := any(&forwarded.Request).(agedRequest); repeated && hasAge {
-				request.setAge(time.Since(startedAt))
-			}
 			if response, err = o.makeAttempt(ctx, n, node, forwarded); err == nil {
 				n.attempts.unavailableShards.Delete(shard)
 				return response, repeated, nil

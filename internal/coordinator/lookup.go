@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
 
@@ -67,9 +68,10 @@ func (r *replica) lookUpTraces(ctx context.Context, request lookupRequest) (look
 // getTraces reads the pending triggers before the store, so a trace that finishes in between is in both, not neither.
 func (r *replica) getTraces(ids []model.TraceID, lookUpRevisions func() ([][]model.Revision, error)) ([]model.StoredTrace, error) {
 	traces, salvageErr := make([]model.StoredTrace, len(ids)), r.checkSalvageFinished()
+	states := make([]status.State, len(ids))
 	for i, id := range ids {
-		if !r.store.IsDeleted(id) {
-			traces[i].Pending = r.GetTriggers(id)
+		if states[i] = r.GetTraceState(id); !r.store.IsDeleted(id) {
+			traces[i].Pending = states[i].Triggers
 		}
 	}
 	revisions, err := lookUpRevisions()
@@ -77,7 +79,9 @@ func (r *replica) getTraces(ids []model.TraceID, lookUpRevisions func() ([][]mod
 		return nil, err
 	}
 	for i := range traces {
-		traces[i].Revisions = revisions[i]
+		if traces[i].Revisions = revisions[i]; len(revisions[i]) > 0 {
+			_, _ = status.JudgeRevision(&revisions[i][len(revisions[i])-1], states[i]) // Package assembly reports a damaged manifest.
+		}
 		if salvageErr != nil && len(revisions[i]) == 0 && len(traces[i].Pending) == 0 && !r.store.IsDeleted(ids[i]) {
 			return nil, salvageErr
 		}

@@ -8,9 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
 
 // readTimeout bounds one request to a shard, including the transfer of a large trace.
@@ -48,27 +46,7 @@ func (r *replica) searchTraces(ctx context.Context, query model.Query) ([]model.
 	if err := r.checkSalvageFinished(); err != nil {
 		return nil, err
 	}
-	return r.store.SearchWithin(ctx, query, r.node.config.Budget, pendingTraces{r.State})
-}
-
-// pendingTraces implements store.PendingTraces.
-type pendingTraces struct{ *shard.State }
-
-func (p pendingTraces) MayTriggersCause(id model.TraceID, status model.Status) bool {
-	return assembly.MayTriggersCause(p.GetTriggers(id), status)
-}
-
-func (p pendingTraces) GetStatus(revisions []model.Revision) model.Status {
-	header := &revisions[len(revisions)-1].Header
-	triggers := p.GetTriggers(header.TraceID)
-	if len(triggers) == 0 {
-		return header.Status
-	}
-	status, err := assembly.GetStatus(model.StoredTrace{Pending: triggers, Revisions: revisions})
-	if err != nil { // A read reports the damaged manifest. It must not fail the search for other traces.
-		return header.Status
-	}
-	return status
+	return r.store.SearchWithin(ctx, query, r.node.config.Budget, r.State)
 }
 
 func (r *replica) getEndPosition(context.Context, struct{}) (int64, error) {

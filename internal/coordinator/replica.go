@@ -43,7 +43,7 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 		r.group.Halt(fmt.Errorf("entry %d: %w", index, err))
 		return
 	}
-	triggerCount := r.command.CountTriggers()
+	triggerCount := len(r.command.Submissions)
 	r.node.clock.AddItems(triggerCount)
 	r.State.Apply(index, term, &r.command)
 	if r.command.Time != 0 {

@@ -53,7 +53,7 @@ func (n *Node) getNodeStatus(context.Context, struct{}) (*nodeStatus, error) {
 		if leader := replica.leadership.Load(); leader != nil {
 			status.LedShards = append(status.LedShards, model.ShardStatus{
 				Shard: replica.shardIndex, Leader: n.cluster.GetSelf().Name, Term: leader.term, Replicas: names,
-				PendingCount: replica.CountPending(), Load: leader.GetLoad(), StorageFull: !replica.store.HasCapacity(),
+				PendingCount: replica.CountPending() + leader.CountUnsettled(), Load: leader.GetLoad(), StorageFull: !replica.store.HasCapacity(),
 				DegradedBytes: replica.store.CountDegradedBytes(),
 			})
 		}

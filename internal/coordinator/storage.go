@@ -14,6 +14,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
@@ -75,11 +77,11 @@ func (h replicaHost) GetStorageTopology() store.Topology {
 	return result
 }
 
-func (h replicaHost) GetPendingTriggers(shardIndex int, id model.TraceID) []model.Trigger {
+func (h replicaHost) GetTraceState(shardIndex int, id model.TraceID) status.State {
 	if replica := h.node.getReplica(shardIndex); replica != nil {
-		return replica.GetTriggers(id)
+		return replica.GetTraceState(id)
 	}
-	return nil
+	return status.State{Log: new(coverage.Log)}
 }
 
 func (h replicaHost) ListPendingTraces(shardIndex int) (ids []model.TraceID) {

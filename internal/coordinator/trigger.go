@@ -2,9 +2,8 @@ package coordinator
 
 import (
 	"context"
-	"time"
 
-	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
 )
@@ -14,8 +13,6 @@ type clientTrigger struct {
 	Request  model.TriggerRequest
 	Receiver string
 }
-
-func (trigger *clientTrigger) setAge(age time.Duration) { trigger.Request.Age = age }
 
 var triggerOperation = shardOperation[clientTrigger, model.Outcome]{
 	path: "/shard/v1/trigger",
@@ -33,7 +30,7 @@ func (r *replica) submitTrigger(ctx context.Context, trigger clientTrigger) (mod
 	if leader == nil {
 		return model.OutcomeUnknown, raftgroup.ErrNotLeader
 	}
-	ctx, cancel := context.WithTimeout(ctx, traversal.MaxAcceptanceDelay)
+	ctx, cancel := context.WithTimeout(ctx, collect.MaxAcceptanceDelay)
 	defer cancel()
 	select {
 	case outcome := <-leader.SubmitTrigger(&trigger.Request, trigger.Receiver):

@@ -13,6 +13,8 @@ const (
 	WatchDuration = LateWindow + 40*time.Second
 	// MinWatchDuration plus the export wait is the time for which a host watches a key at any trigger rate.
 	MinWatchDuration = 4 * time.Second
+	// MaxExportWait is the highest value of the setting export_wait. A trigger must finish within 40 s.
+	MaxExportWait = 30 * time.Second
 	// FeedKeyBytes is the encoded size of a FeedKey.
 	FeedKeyBytes = 5
 )

@@ -120,7 +120,7 @@ type Report struct {
 // another PinID.
 //
 // With Final, the trace is finished. The host then deletes the pin and sets the watch bit of the summary, unless the
-// pin has a higher TriggerIndex (a new traversal needs it) or a higher Version (the host sends a reminder).
+// pin has a higher TriggerIndex (a new trigger needs it) or a higher Version (the host sends a reminder).
 //
 // With Discard, the trace has no revision and no pending trigger up to TriggerIndex, so nothing is stored: it shares its key
 // with a trigger, or has expired. PinID is zero for a trace that the host has only listed.

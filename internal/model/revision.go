@@ -108,9 +108,9 @@ type Revision struct {
 
 // StoredTrace is the result of a linearizable read. The trace is unknown if both lists are empty.
 type StoredTrace struct {
-	// Pending lists the accepted triggers that are not finished. If there is one, the status is collecting.
+	// Pending lists the accepted triggers that no revision may have yet.
 	Pending []Trigger
-	// Revisions is in commit order and starts with a revision numbered 1.
+	// Revisions is in commit order and starts with a revision numbered 1. Package status has judged the last one.
 	Revisions []Revision
 }
 

@@ -30,7 +30,7 @@ const (
 	TermTrigger
 	// TermError has an empty value. Some span has status ERROR.
 	TermError
-	// TermUnreachable marks the traces whose status a returning host may change. Package traversal defines its values.
+	// TermUnreachable occurs only in the data of earlier releases, and is ignored.
 	TermUnreachable
 	// TermOverflow has an empty value. The trace has more distinct terms than are indexed, so a search may miss it.
 	TermOverflow

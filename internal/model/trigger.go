@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -92,8 +93,8 @@ type TriggerRequest struct {
 	TraceID   TraceID
 	Name      string
 	Service   string // The triggering service, for fair admission. May be empty.
-	// Age is zero, unless an earlier attempt may have been recorded. It is then at most the time since the first attempt.
-	Age time.Duration
+	// Weight is the count of matches of a rate-limited rule for which the trigger stands. Zero means one.
+	Weight uint32
 }
 
 // TriggerResult answers a TriggerRequest.
@@ -137,20 +138,30 @@ type Trigger struct {
 	// FromCoordinator says that Host is a coordinator, so the trigger has no origin host.
 	FromCoordinator     bool
 	AcceptedAtUnixMicro int64
+	// ID is that of the latest trigger with this name and host. It is zero in the data of earlier releases.
+	ID TriggerID
+	// Weight is TriggerRequest.Weight.
+	Weight uint32
 }
 
-// MergeTrigger appends trigger unless the list has one with the same name and host. Past half of
-// MaxTriggersPerTrace it appends only new names, so that many hosts with one name do not displace another name.
+// MergeTrigger appends trigger unless the list has one with the same name and host, which then takes its ID. Past half of
+// MaxTriggersPerTrace it appends only new names, so that many hosts with one name do not displace another name. It modifies triggers.
 func MergeTrigger(triggers []Trigger, trigger Trigger) []Trigger {
 	if len(triggers) >= MaxTriggersPerTrace {
 		return triggers
 	}
-	for _, listed := range triggers {
-		if listed.Name == trigger.Name && (listed.Host == trigger.Host || len(triggers) >= MaxTriggersPerTrace/2) {
+	for index := range triggers {
+		if listed := &triggers[index]; listed.Name == trigger.Name && (listed.Host == trigger.Host || len(triggers) >= MaxTriggersPerTrace/2) {
+			listed.ID, listed.Weight = trigger.ID, min(listed.Weight, trigger.Weight)
 			return triggers
 		}
 	}
 	return append(triggers, trigger)
+}
+
+// IsResubmissionOf reports whether triggers lists the ID of trigger.
+func (trigger *Trigger) IsResubmissionOf(triggers []Trigger) bool {
+	return trigger.ID != 0 && slices.ContainsFunc(triggers, func(listed Trigger) bool { return listed.ID == trigger.ID && listed.Name == trigger.Name })
 }
 
 // MayOmitTriggers reports whether MergeTrigger may have left a trigger out of a list with listedCount elements.

@@ -19,7 +19,6 @@ const (
 	MaxBytes = yamlfile.MaxBytes
 
 	maxListLength   = 4096
-	maxExportWait   = 30 * time.Second // A trigger must finish within 40 s.
 	maxTriggerLimit = 1e9
 	nameSeparators  = ",\n"
 	keySeparators   = ",\n \t"
@@ -154,8 +153,8 @@ func parseDestinationText(node *yaml.Node) (destinations []Destination, err erro
 
 func parseExportWait(node *yaml.Node) (any, error) {
 	wait, err := time.ParseDuration(strings.ReplaceAll(node.Value, " ", ""))
-	if err != nil || wait < 0 || wait > maxExportWait {
-		return nil, newNodeError(node, "%q is not a duration with a unit from 0s to %s", node.Value, maxExportWait)
+	if err != nil || wait < 0 || wait > model.MaxExportWait {
+		return nil, newNodeError(node, "%q is not a duration with a unit from 0s to %s", node.Value, model.MaxExportWait)
 	}
 	return Duration(wait), nil
 }

@@ -139,7 +139,7 @@ func (s *Server) readMessages(reader *bufio.Reader, producer *Producer, service 
 		case err == nil && messageType == messageWakeup:
 			s.options.OnWakeup()
 		case err == nil && messageType == messageAge:
-			if request.Age, err = readAge(reader); err != nil {
+			if _, err = reader.Discard(ageBytes); err != nil {
 				return
 			}
 			continue
@@ -155,7 +155,7 @@ func (s *Server) readMessages(reader *bufio.Reader, producer *Producer, service 
 			}
 			batch = append(batch, request)
 		}
-		if request.Age = 0; len(batch) >= maxTriggerBatchSize || len(batch) > 0 && reader.Buffered() == 0 {
+		if len(batch) >= maxTriggerBatchSize || len(batch) > 0 && reader.Buffered() == 0 {
 			s.options.OnTriggers(producer, batch)
 			batch = batch[:0]
 		}

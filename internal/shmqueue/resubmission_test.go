@@ -2,7 +2,6 @@ package shmqueue_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,27 +9,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
 )
-
-func TestOnlyAResentTriggerHasAnAge(t *testing.T) {
-	agent, received := queuetest.NewAgent(t, "host"), make(chan model.TriggerRequest, 3)
-	agent.Options.OnTriggers = func(_ *shmqueue.Producer, requests []model.TriggerRequest) {
-		for _, request := range requests {
-			received <- request
-		}
-	}
-	producer, startedAt := startProducer(t, agent.Start(), 0), time.Now()
-	submitTrigger(producer, "first")
-	require.Zero(t, (<-received).Age)
-	receivedAt := time.Now()
-	agent.Stop()
-	minAge := time.Since(receivedAt).Truncate(time.Microsecond)
-	agent.Start()
-	resent := <-received
-	require.GreaterOrEqual(t, resent.Age, max(minAge, 1))
-	require.LessOrEqual(t, resent.Age, time.Since(startedAt))
-	submitTrigger(producer, "second")
-	require.Zero(t, (<-received).Age)
-}
 
 func TestResentTriggerKeepsItsID(t *testing.T) {
 	for _, start := range []func(testing.TB, *queuetest.Agent, int64) *producer{startProducer, startProducerWithoutLane} {

@@ -20,8 +20,8 @@ const (
 	socketVersion = 5
 	// minLaneVersion is the lowest version that has files with a lane, named queues, trigger IDs and model.OutcomeAcceptedUnstored.
 	minLaneVersion = 5
-	// minAgeVersion is the lowest version that has messageAge.
-	minAgeVersion = 4
+	// ageBytes is the size of the body of messageAge.
+	ageBytes = 4
 	// minServerVersion is the lowest version that this client accepts. It has no model.OutcomeMuted or model.OutcomeLimited.
 	minServerVersion = 2
 
@@ -41,7 +41,7 @@ const (
 const (
 	messageWakeup = iota + 1
 	messageTriggerWithoutID
-	messageAge // It sets model.TriggerRequest.Age of the next trigger.
+	messageAge // A client of version 4 sends it before a resubmission, which the derived trigger ID identifies.
 	messageTrigger
 )
 
@@ -142,17 +142,6 @@ func appendTrigger(destination []byte, version uint8, request *model.TriggerRequ
 		destination = binary.LittleEndian.AppendUint64(append(destination, messageTriggerWithoutID), request.RequestID)
 	}
 	return append(append(append(destination, request.TraceID[:]...), byte(len(request.Name))), request.Name...)
-}
-
-func appendAge(destination []byte, age time.Duration) []byte {
-	return binary.LittleEndian.AppendUint32(append(destination, messageAge), uint32(max(age.Microseconds(), 1)))
-}
-
-// readAge reads an age after its type byte.
-func readAge(reader io.Reader) (time.Duration, error) {
-	var microseconds uint32
-	err := binary.Read(reader, binary.LittleEndian, &microseconds)
-	return time.Duration(microseconds) * time.Microsecond, err
 }
 
 // readTrigger reads a trigger after its type byte. It allocates only if the name differs from request.Name.

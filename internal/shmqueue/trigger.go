@@ -147,9 +147,7 @@ func (t *triggerTable) appendUnsent(destination []byte, agentVersion uint8) []by
 	defer t.mutex.Unlock()
 	for id := max(t.unsentID, t.oldestID); id < t.nextID; id++ {
 		if trigger := t.getEntryLocked(id); trigger.callback != nil {
-			if trigger.sendCount++; trigger.sendCount > 1 && agentVersion >= minAgeVersion {
-				destination = appendAge(destination, time.Since(t.epoch)+triggerTimeout-trigger.deadline)
-			}
+			trigger.sendCount++
 			destination = appendTrigger(destination, agentVersion, &model.TriggerRequest{RequestID: id, ID: trigger.id, TraceID: trigger.traceID, Name: trigger.name})
 		}
 	}

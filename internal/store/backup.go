@@ -12,7 +12,10 @@ import (
 	"strconv"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
@@ -95,6 +98,7 @@ func (s *Shard) ListBackupPacks(ctx context.Context) (log BackupLog, err error) 
 				deletedBytes += int64(page.location.Length)
 			}
 			version := deletedBytes + laterLostBytes + getPlaceholderVersion(state, pack)
+			version += s.GetCoverage().GetVersion(coverage.Range{Start: pack.Position, End: pack.GetEndPosition()}, status.MaxGapWait)
 			log.Packs = append(log.Packs, BackupPack{pack.ID, pack.Position, pack.Length, pack.GetSize(), version, getLossVersion(pack, damagedBlobs)})
 		}
 		return err
@@ -139,6 +143,9 @@ func (s *Shard) readBackupChunk(ctx context.Context, selected BackupRange, maxWh
 		traces, end, err := s.readSegments(ctx, state, pack, selected.Extent, maxWholeBytes)
 		if err == nil {
 			traces, err = s.readLivePayloads(ctx, state, traces)
+		}
+		if err == nil {
+			_, err = s.judgeHistories(ctx, traces, manifest.MaxTime, func(rank int) int64 { return traces[rank].firstPosition + 1 })
 		}
 		if chunk.End = end; err == nil {
 			err = chunk.setSegment(traces)

@@ -14,6 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/backup"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
@@ -67,7 +68,7 @@ func TestLostSegmentThatAnEarlierReleaseRecordedSurvivesAMerge(t *testing.T) {
 			cluster := startHistoryCluster(t, new(int64))
 			intact := cluster.buildRevision(historyTraceID, nil, "a", "", true)
 			marked, shard := intact, cluster.getLeaderShard()
-			require.NoError(t, history.MarkStorageLoss(&marked, history.ConfirmedLoss, "a lost segment may have held spans of this trace"))
+			require.NoError(t, history.MarkStorageLoss(&marked, history.ConfirmedLoss, manifest.CauseLostSegmentOrFragment))
 			imported, options := intact, ImportOptions{IsRepair: true}
 			if isImported {
 				cluster.storeSegments(1, intact)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
@@ -23,7 +24,7 @@ const carryTimeout = 5 * time.Second
 
 // hasTriggerSince reports whether the trace has a pending named trigger that was first accepted after unixMicro.
 func (s *Shard) hasTriggerSince(id model.TraceID, unixMicro int64) bool {
-	return slices.ContainsFunc(s.node.coordinator.GetPendingTriggers(s.number, id), func(trigger model.Trigger) bool {
+	return slices.ContainsFunc(s.node.coordinator.GetTraceState(s.number, id).Triggers, func(trigger model.Trigger) bool {
 		return trigger.Name != "" && trigger.AcceptedAtUnixMicro > unixMicro
 	})
 }
@@ -67,7 +68,7 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 		pack, _ := state.FindPackAt(trace.firstPosition)
 		switch {
 		case len(trace.pages) == 0: // An expiry committed while the index was unreadable.
-			if revision.Header.Revision = 1; history.MarkStorageLoss(&revision, history.ConfirmedLoss, expiredSpansDetail) == nil {
+			if revision.Header.Revision = 1; history.MarkStorageLoss(&revision, history.ConfirmedLoss, manifest.CauseEarlierSpansExpired) == nil {
 				builder.Replace(indexes[rank], &revision, nil)
 			}
 		case !s.outlivesPack(ids[rank], pack.WrittenAtUnixMicro):
@@ -138,7 +139,7 @@ func (s *Shard) limitUnindexedExpiry(state *catalog.Catalog, ids []model.TraceID
 		return trigger.Name != "" && trigger.AcceptedAtUnixMicro > retainedSince && trigger.AcceptedAtUnixMicro <= lastClaimAt
 	}
 	for _, id := range ids {
-		if slices.ContainsFunc(s.node.coordinator.GetPendingTriggers(s.number, id), hasClaim) {
+		if slices.ContainsFunc(s.node.coordinator.GetTraceState(s.number, id).Triggers, hasClaim) {
 			return pack.Position
 		}
 	}

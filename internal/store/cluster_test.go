@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,9 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/system/filesystem"
@@ -53,6 +57,7 @@ type testCluster struct {
 	term            uint64
 	log             [][]byte
 	pendingTriggers map[model.TraceID][]model.Trigger
+	coverage        *coverage.Log
 }
 
 // testReplica implements Group and Coordinator.
@@ -272,10 +277,10 @@ func (r *testReplica) GetStorageTopology() Topology {
 	return topology
 }
 
-func (r *testReplica) GetPendingTriggers(_ int, id model.TraceID) []model.Trigger {
+func (r *testReplica) GetTraceState(_ int, id model.TraceID) status.State {
 	r.cluster.mutex.Lock()
 	defer r.cluster.mutex.Unlock()
-	return r.cluster.pendingTriggers[id]
+	return status.State{Log: cmp.Or(r.cluster.coverage, new(coverage.Log)), Triggers: r.cluster.pendingTriggers[id], PendingSince: manifest.MaxTime}
 }
 
 func (r *testReplica) ListPendingTraces(int) []model.TraceID {

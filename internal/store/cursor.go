@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/table"
@@ -49,9 +51,11 @@ type FinishedTrace struct {
 	Revisions []model.Revision
 	// ExportedCount is the length of the prefix of Revisions that an earlier FinishedTrace held.
 	ExportedCount int
-	// ExportedPart is the last revision of that prefix with its part mark, which Revisions lacks. It is nil if there was no mark.
+	// ExportedPart is the last revision of that prefix as it was exported, or nil if Revisions has it so.
 	ExportedPart *model.Revision
 	EndPosition  int64 // Of the segment.
+	// IsUnsettled says that the last revision is collecting, and may get a status without a later one.
+	IsUnsettled bool
 }
 
 // ListExportedRevisions returns the first ExportedCount revisions. The last one has the status with which it was exported.
@@ -62,18 +66,26 @@ func (t *FinishedTrace) ListExportedRevisions() []model.Revision {
 	return append(slices.Clone(t.Revisions[:t.ExportedCount-1]), *t.ExportedPart)
 }
 
-// ReadFinished calls visit for each trace with a finished revision in the segment at position. It returns the end of the
-// segment, or position if the log ends there.
-func (s *Shard) ReadFinished(ctx context.Context, position int64, visit func(FinishedTrace) error) (int64, error) {
+// ListFinished returns the traces with a whole revision in the segment at position, and the positions of that segment. Those are empty if
+// the log ends there.
+func (s *Shard) ListFinished(ctx context.Context, position int64) (ids []model.TraceID, positions catalog.Extent, err error) {
 	ids, endPosition, err := s.listFinished(ctx, position)
+	if err != nil {
+		return nil, positions, fmt.Errorf("export from position %d of shard %s: %w", position, s.label, err)
+	}
 	isListed := make(map[model.TraceID]bool, len(ids))
-	ids = slices.DeleteFunc(ids, func(id model.TraceID) (isRepeated bool) {
+	return slices.DeleteFunc(ids, func(id model.TraceID) (isRepeated bool) {
 		isRepeated, isListed[id] = isListed[id], true
 		return isRepeated
-	})
+	}), catalog.Extent{Start: position, End: endPosition}, nil
+}
+
+// ReadFinished calls visit for those results of ListFinished that still exist. Their revisions have the statuses of the coverage log
+// before version.
+func (s *Shard) ReadFinished(ctx context.Context, ids []model.TraceID, positions catalog.Extent, version time.Duration, visit func(FinishedTrace) error) (err error) {
 	for err == nil && len(ids) > 0 {
 		var traces []FinishedTrace
-		traces, err = s.lookupPrefix(ctx, ids[:min(len(ids), exportLookupTraceCount)], catalog.Extent{Start: position, End: endPosition})
+		traces, err = s.lookupPrefix(ctx, ids[:min(len(ids), exportLookupTraceCount)], positions, version)
 		for _, trace := range traces {
 			if err == nil && len(trace.Revisions) > 0 {
 				err = visit(trace)
@@ -82,9 +94,24 @@ func (s *Shard) ReadFinished(ctx context.Context, position int64, visit func(Fin
 		ids = ids[len(traces):]
 	}
 	if err != nil {
-		return 0, fmt.Errorf("export from position %d of shard %s: %w", position, s.label, err)
+		return fmt.Errorf("export from position %d of shard %s: %w", positions.Start, s.label, err)
 	}
-	return endPosition, nil
+	return nil
+}
+
+// ReadStatus returns the last revision of a trace that ends before endPosition, without span data and as it is stored, and the state to
+// judge it with. It returns nil if the trace has a later revision, or none.
+func (s *Shard) ReadStatus(ctx context.Context, id model.TraceID, endPosition int64) (*model.Revision, status.State, error) {
+	state := s.node.coordinator.GetTraceState(s.number, id)
+	traces, _, err := s.readCurrentTraces(ctx, []model.TraceID{id}, nil)
+	if err != nil || len(traces[0].positions) == 0 || slices.Max(traces[0].positions) >= endPosition {
+		return nil, state, err
+	}
+	revisions, err := traces[0].listRevisions()
+	if err != nil {
+		return nil, state, err
+	}
+	return &revisions[len(revisions)-1], state, nil
 }
 
 func (s *Shard) listFinished(ctx context.Context, position int64) (ids []model.TraceID, endPosition int64, err error) {
@@ -105,7 +132,7 @@ func (s *Shard) listFinished(ctx context.Context, position int64) (ids []model.T
 }
 
 // lookupPrefix returns the first traces of ids, at least one, as they were when the log ended with the segment at positions.
-func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, positions catalog.Extent) (finished []FinishedTrace, err error) {
+func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, positions catalog.Extent, version time.Duration) (finished []FinishedTrace, err error) {
 	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		earlier := *state
 		earlier.EndPosition = positions.End
@@ -114,9 +141,14 @@ func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, positions
 			return err
 		}
 		traces, err := s.readFirstTraces(ctx, state, ids, pages)
+		if err != nil {
+			return err
+		}
+		isDecided, err := s.judgeHistories(ctx, traces, version, func(int) int64 { return positions.End })
 		finished = make([]FinishedTrace, len(traces))
 		for rank := 0; rank < len(traces) && err == nil; rank++ {
 			trace := &finished[rank]
+			trace.IsUnsettled = !isDecided[rank]
 			if trace.Revisions, err = traces[rank].listRevisions(); err == nil && len(trace.Revisions) > 1 {
 				trace.ExportedCount, trace.ExportedPart, err = s.countExportedRevisions(ctx, state, &traces[rank], pages[rank], positions.Start)
 			}
@@ -170,6 +202,11 @@ func (s *Shard) countExportedRevisions(
 	original, err := reader.readTrace(ctx, id, locations[:slices.IndexFunc(locations, isReplacing)])
 	if err != nil {
 		return 0, nil, err
+	}
+	for index := range min(len(original.pages), len(trace.pages[0].Earlier)) { // The copies have been judged.
+		if copied := &trace.pages[0].Earlier[index]; copied.Header.Revision == original.pages[index].Header.Revision && copied.Header.Status == model.StatusCollecting {
+			original.pages[index].Header.Status = model.StatusCollecting
+		}
 	}
 	original.pages = original.pages[:original.countFinishedPages(state.ExportPosition)]
 	exported, err := original.listStoredRevisions()

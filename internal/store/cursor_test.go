@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"reflect"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
@@ -33,7 +35,7 @@ func testExportResumesAfterFailover(t *testing.T, fixture backendFixture) {
 	for segmentIndex := 0; cluster.getLeaderShard().GetExportPosition() < cluster.getLeaderShard().getCatalog().EndPosition; segmentIndex++ {
 		cluster.electLeader((segmentIndex + 1) % 3)
 		leader := cluster.getLeaderShard()
-		position, err := leader.ReadFinished(t.Context(), leader.GetExportPosition(), func(trace FinishedTrace) error {
+		position, err := leader.visitSegment(t.Context(), leader.GetExportPosition(), func(trace FinishedTrace) error {
 			actual = append(actual, trace.Revisions)
 			return nil
 		})
@@ -43,4 +45,13 @@ func testExportResumesAfterFailover(t *testing.T, fixture backendFixture) {
 	}
 	require.True(t, reflect.DeepEqual(expected, actual), "the %d exported traces differ from the %d expected", len(actual), len(expected))
 	fixture.waitForCatalogSize(cluster, 0)
+}
+
+// visitSegment visits the finished traces of the segment at position, and returns its end.
+func (s *Shard) visitSegment(ctx context.Context, position int64, visit func(FinishedTrace) error) (int64, error) {
+	ids, positions, err := s.ListFinished(ctx, position)
+	if err != nil {
+		return position, err
+	}
+	return positions.End, s.ReadFinished(ctx, ids, positions, manifest.MaxTime, visit)
 }

@@ -105,7 +105,7 @@ func (c *historyCluster) buildRevision(id model.TraceID, previous []model.Revisi
 	} else if len(stored.Gaps) > 0 {
 		stored.Status = model.StatusIncomplete
 	}
-	stored.StoredAtUnixMicro, stored.Facts.HasGap = *c.clock, len(stored.Gaps) > 0
+	stored.StoredAtUnixMicro = *c.clock
 	header.Revision, header.SpanCount, header.Status, header.ConfirmedLoss = header.Revision+1, header.SpanCount+1, stored.Status, stored.HasConfirmedLoss()
 	header.Terms = model.AppendTerm(slices.Clone(header.Terms), model.TermService, span)
 	return model.Revision{Header: header, Manifest: stored.Append(nil), Data: []model.HostData{{Blocks: []byte(span)}}}
@@ -160,7 +160,7 @@ func (c *historyCluster) listGapHosts(revisions []model.Revision) (hosts []strin
 // exportSpans exports to the end of the log, and returns the spans that it sent.
 func (c *historyCluster) exportSpans() (sent []string) {
 	for shard := c.getLeaderShard(); shard.GetExportPosition() < shard.getCatalog().EndPosition; {
-		position, err := shard.ReadFinished(c.t.Context(), shard.GetExportPosition(), func(trace FinishedTrace) error {
+		position, err := shard.visitSegment(c.t.Context(), shard.GetExportPosition(), func(trace FinishedTrace) error {
 			sent = append(sent, listSpanNames(trace.Revisions[trace.ExportedCount:])...)
 			return nil
 		})

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
@@ -51,12 +52,17 @@ func (s *Shard) Import(ctx context.Context, pages []segment.Page, options Import
 		return result, errors.Join(fmt.Errorf("shard %s has no space: see --min-free-disk and --max-shard-size", s.label), s.CheckBackend())
 	}
 	ids, histories := groupRevisions(pages)
+	for _, revisions := range histories {
+		for index := range revisions {
+			_ = status.Detach(&revisions[index]) // The merge reports a damaged manifest.
+		}
+	}
 	s.historyGuard.setImportedIDs(ids)
 	defer s.historyGuard.setImportedIDs(nil)
 	// A trace that finishes after this check has its last revision in the lookup.
 	isPending := make([]bool, len(ids))
 	for index, id := range ids {
-		isPending[index] = len(s.node.coordinator.GetPendingTriggers(s.number, id)) > 0
+		isPending[index] = len(s.node.coordinator.GetTraceState(s.number, id).Triggers) > 0
 	}
 	if err := s.waitForExpiry(ctx, ids); err != nil {
 		return result, err

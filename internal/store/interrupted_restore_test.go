@@ -130,7 +130,7 @@ func TestExportComparesARestoredPartWithTheStatusThatItSent(t *testing.T) {
 		var sent, compared []model.Status
 		var err error
 		for shard, position := target.getLeaderShard(), int64(0); position < shard.getCatalog().EndPosition; {
-			position, err = shard.ReadFinished(t.Context(), position, func(trace FinishedTrace) error {
+			position, err = shard.visitSegment(t.Context(), position, func(trace FinishedTrace) error {
 				sent = append(sent, target.decodeLastManifest(trace.Revisions).Status)
 				if exported := trace.ListExportedRevisions(); len(exported) > 0 {
 					compared = append(compared, target.decodeLastManifest(exported).Status)
@@ -168,7 +168,7 @@ func TestPartThatIsRestoredAfterADelayRepeatsNoExportedSpan(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, ImportResult{RepairedCount: 1}, result)
 		var exportedStatuses []model.Status
-		_, err = shard.ReadFinished(t.Context(), shard.GetExportPosition(), func(trace FinishedTrace) error {
+		_, err = shard.visitSegment(t.Context(), shard.GetExportPosition(), func(trace FinishedTrace) error {
 			for _, revision := range trace.ListExportedRevisions() {
 				exportedStatuses = append(exportedStatuses, revision.Header.Status)
 			}

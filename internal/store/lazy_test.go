@@ -24,7 +24,7 @@ func testLargeTraceIsExportedPageByPage(t *testing.T, fixture backendFixture) {
 	require.NoError(t, err)
 	traces := [][]model.Revision{resent}
 	for position := int64(0); position < leader.getCatalog().EndPosition; {
-		position, err = leader.ReadFinished(t.Context(), position, func(trace FinishedTrace) error {
+		position, err = leader.visitSegment(t.Context(), position, func(trace FinishedTrace) error {
 			traces = append(traces, trace.Revisions)
 			return nil
 		})

@@ -234,7 +234,7 @@ func testPurgeFreesSpace(t *testing.T, fixture lifecycleFixture) {
 		require.Len(t, slices.Concat(readBackupPages(t, shard)...), len(kept))
 		require.Less(t, fixture.measureAllocatedBytes(cluster), allocatedBytes*6/10)
 		for position := int64(0); position < restored.EndPosition; {
-			position, err = shard.ReadFinished(t.Context(), position, func(FinishedTrace) error { return nil })
+			position, err = shard.visitSegment(t.Context(), position, func(FinishedTrace) error { return nil })
 			require.NoError(t, err)
 		}
 	}

@@ -26,6 +26,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/erasure"
 	"github.com/dalmora-pay/retrace/internal/store/fragment"
@@ -49,8 +50,8 @@ type Topology = erasure.Topology
 // Coordinator is the process that a Node belongs to. Its methods are called concurrently.
 type Coordinator interface {
 	GetStorageTopology() Topology
-	// GetPendingTriggers returns the accepted triggers of a trace that no committed revision has finished.
-	GetPendingTriggers(shard int, id model.TraceID) []model.Trigger
+	// GetTraceState returns the coverage log, and the accepted triggers of a trace that no committed revision has finished.
+	GetTraceState(shard int, id model.TraceID) status.State
 	// ListPendingTraces returns the traces that have such triggers.
 	ListPendingTraces(shard int) []model.TraceID
 	// LogTombstones makes tombstones durable outside the shard, for Shard.RepeatDeletions.

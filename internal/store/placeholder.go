@@ -7,6 +7,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
@@ -75,5 +76,5 @@ func absorbPlaceholders(stored, imported []model.Revision) (_, _ []model.Revisio
 	if hasOnlyPlaceholders(stored) {
 		kept = slices.Clone(imported)
 	}
-	return nil, kept, history.MarkStorageLoss(&kept[len(kept)-1], history.PossibleLoss, history.LostSegmentDetail)
+	return nil, kept, history.MarkStorageLoss(&kept[len(kept)-1], history.PossibleLoss, manifest.CauseLostSegment)
 }

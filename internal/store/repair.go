@@ -8,6 +8,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
@@ -114,6 +115,15 @@ func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revis
 	if err != nil {
 		return err
 	}
+	// The merged history may end with a revision of the backup, to which this shard's coverage log does not apply.
+	isDecided, err := m.shard.judgeHistories(ctx, []tracePages{*trace}, manifest.MaxTime, func(int) int64 { return state.EndPosition })
+	if err != nil {
+		return err
+	}
+	if !isDecided[0] {
+		m.result.DamagedIDs = append(m.result.DamagedIDs, id)
+		return nil
+	}
 	stored, err := trace.listStoredRevisions()
 	if err == nil { // A stored revision without span data must remain repairable.
 		stored, err = history.ConvertReleasedLosses(stored, false)
@@ -138,7 +148,7 @@ func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revis
 	merged, err := history.Merge(ctx, retained, imported)
 	// A segment with unknown traces concerns a trace from another cluster only if stored says so.
 	if err == nil && (uncoveredLoss == history.ConfirmedLoss || coveredPosition > 0) {
-		err = history.MarkStorageLoss(&merged[len(merged)-1], uncoveredLoss, history.LostSegmentDetail)
+		err = history.MarkStorageLoss(&merged[len(merged)-1], uncoveredLoss, manifest.CauseLostSegment)
 	}
 	if err == nil && !history.IsEquivalent(stored, merged) {
 		m.builder.AddPage(newReplacingPage(merged, len(stored)))

@@ -35,7 +35,7 @@ func (c *historyCluster) addGap(revision model.Revision, gap manifest.Missing) m
 }
 
 // releasedLossGap is the gap with which earlier releases copied a revision whose span data was lost.
-var releasedLossGap = manifest.Missing{Host: "store", Reason: model.ReasonStorageLost, Confirmed: true, Detail: "a lost segment may have held spans of this trace"}
+var releasedLossGap = manifest.Missing{Host: "store", Reason: model.ReasonStorageLost, Confirmed: true, Cause: manifest.CauseLostSegmentOrFragment}
 
 func TestBackupOfRepairedTraceRestoresItsSpans(t *testing.T) {
 	t.Parallel()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
@@ -21,7 +22,6 @@ import (
 const (
 	// minRecoveryTermGap is the least increase of the term in a recovery that can lose commits. See recoveryTermGap in package raftgroup.
 	minRecoveryTermGap = 1 << 16
-	salvagedDetail     = "a forced recovery lost the record of this trace, and its spans were found in the bucket"
 )
 
 var errSalvageUnfinished = errors.New("after a forced recovery only the leader has all traces, once it has imported those in the bucket")
@@ -154,7 +154,7 @@ func (s *Shard) addStoredPredecessors(pages []segment.Page) ([]segment.Page, err
 			return revision.Header.AcceptedAtUnixMicro == first.AcceptedAtUnixMicro && revision.Header.Revision+1 == first.Revision
 		})
 		if index >= 0 && err == nil {
-			err = history.MarkStorageLoss(&stored[index], history.PossibleLoss, salvagedDetail)
+			err = history.MarkStorageLoss(&stored[index], history.PossibleLoss, manifest.CauseSalvaged)
 			revisions = slices.Concat(stored[index:index+1], revisions)
 		}
 		if err != nil {
@@ -183,7 +183,7 @@ func (s *Shard) prepareSalvagedPages(pages []segment.Page) (prepared []segment.P
 	}))
 	for _, id := range ids {
 		revisions := histories[id]
-		err := history.MarkStorageLoss(&revisions[len(revisions)-1], history.PossibleLoss, salvagedDetail)
+		err := history.MarkStorageLoss(&revisions[len(revisions)-1], history.PossibleLoss, manifest.CauseSalvaged)
 		if err == nil && revisions[len(revisions)-1].Header.Status == model.StatusCollecting {
 			revisions, err = history.AppendUnfinishedMarker(revisions)
 		}

@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/table"
@@ -49,6 +49,9 @@ func selectSummaryTerms(terms model.Terms) (selected model.Terms) {
 	return selected
 }
 
+// GetStartPosition returns the position below which every revision has expired.
+func (s *Shard) GetStartPosition() int64 { return s.getCatalog().StartPosition }
+
 // GetEndPosition returns this shard's element of model.Query.EndPositions.
 func (s *Shard) GetEndPosition() int64 { return s.getCatalog().EndPosition }
 
@@ -69,11 +72,12 @@ func (s *Shard) runSearch(
 		search.maxAcceptedAt = min(search.maxAcceptedAt, query.After.AcceptedAtUnixMicro)
 	}
 	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
-		search.results, search.hasLoss, search.reader = nil, state.HasLoss(), traceReader{packs: s.backend.NewReader(), state: state}
+		search.results, search.found, search.hasLoss, search.reader = nil, nil, state.HasLoss(), traceReader{packs: s.backend.NewReader(), state: state}
 		defer search.reader.packs.Close()
 		if search.endPosition = state.EndPosition; s.number < len(query.EndPositions) {
 			search.endPosition = query.EndPositions[s.number]
 		}
+		search.uncertain = listUncertainRanges(s.GetCoverage(), &query)
 		if err := search.searchPending(ctx); err != nil {
 			return err
 		}
@@ -90,9 +94,11 @@ type searcher struct {
 	shard                        *Shard
 	query                        *model.Query
 	limits                       *budget.Budget
-	pending                      PendingTraces // May be nil.
-	minAcceptedAt, maxAcceptedAt int64         // Both are inclusive.
-	hasLoss                      bool          // See catalog.Catalog.HasLoss.
+	pending                      PendingTraces   // May be nil.
+	minAcceptedAt, maxAcceptedAt int64           // Both are inclusive.
+	hasLoss                      bool            // See catalog.Catalog.HasLoss.
+	uncertain                    coverage.Ranges // See listUncertainRanges.
+	found                        []foundTrace    // Those that have not been judged yet.
 	reader                       traceReader
 	selectTerms                  func(model.Terms) model.Terms
 	endPosition                  int64               // See model.Query.EndPositions.
@@ -176,7 +182,7 @@ func (s *searcher) selectCandidates(reader *table.Reader, pack catalog.Pack, aft
 	scratch := scratchPool.Get().(*table.Scratch)
 	defer scratchPool.Put(scratch)
 	reader.Scratch = *scratch
-	err = reader.ForEachMatch(&query, func(row table.Row, cursor model.Cursor) {
+	addRow := func(row table.Row, cursor model.Cursor) {
 		if isFull && cursor.Compare(best[maxCount-1].cursor) > 0 || after != nil && cursor.Compare(*after) <= 0 {
 			return
 		}
@@ -185,7 +191,16 @@ func (s *searcher) selectCandidates(reader *table.Reader, pack catalog.Pack, aft
 				keepBest()
 			}
 		}
-	})
+	}
+	err = reader.ForEachMatch(&query, addRow)
+	if err == nil && query.Status != 0 && s.uncertain.Overlaps(pack.Position, pack.GetEndPosition()) {
+		query.Status = 0
+		err = reader.ForEachMatch(&query, func(row table.Row, cursor model.Cursor) {
+			if position := pack.Position + int64(row.PageOffset); s.uncertain.Overlaps(position, position+1) {
+				addRow(row, cursor)
+			}
+		})
+	}
 	*scratch = reader.Scratch
 	keepBest()
 	return best, err
@@ -237,7 +252,10 @@ func (s *searcher) runReadTask(ctx context.Context, pages [][]index.Location, re
 	if s.shard.backend.GetReadConcurrency() > 1 { // The pages are remote, so reading them takes no processor.
 		limits = nil
 	}
-	return limits.RunTask(ctx, read)
+	if err := limits.RunTask(ctx, read); err != nil {
+		return err
+	}
+	return s.addFoundTraces(ctx)
 }
 
 func (s *searcher) isBeyondEnd(location index.Location) bool {
@@ -257,8 +275,7 @@ func (s *searcher) isLost(location index.Location) bool {
 // row of a trace can then fail them only if it was written independently of the others. See package history.
 func (s *searcher) matchesEarlierHeads() bool {
 	query := s.query
-	return len(query.Terms) > 0 && !query.Terms.Contains(model.TermUnreachable, nil) &&
-		query.Status != model.StatusCollecting && query.MaxDuration == 0 && !query.SlowestFirst
+	return len(query.Terms) > 0 && query.Status != model.StatusCollecting && query.MaxDuration == 0 && !query.SlowestFirst
 }
 
 // addCandidate adds a trace if match has the sort key of its last readable page with the terms of the query.
@@ -284,35 +301,59 @@ func (s *searcher) findLastRow(trace *tracePages) *model.TraceHeader {
 	return nil
 }
 
-// addTrace adds trace with the sort key of row, if it matches.
+// foundTrace is a trace with the row that gives its sort key.
+type foundTrace struct {
+	revisions []model.Revision
+	row       model.TraceHeader
+}
+
+// addTrace adds trace to s.found.
 func (s *searcher) addTrace(trace *tracePages, row *model.TraceHeader) error {
+	found := foundTrace{row: *row}
 	revisions, err := trace.listRevisions()
-	if err == nil {
+	if err != nil {
+		return err
+	}
+	found.revisions, found.row.Terms = revisions[len(revisions)-1:], nil
+	if header := &found.revisions[0].Header; header.Terms.ContainsAll(s.query.Terms) {
+		header.Terms = s.selectTerms(header.Terms)
+		s.found = append(s.found, found)
+	}
+	return nil
+}
+
+// addFoundTraces judges s.found, and adds those that match.
+func (s *searcher) addFoundTraces(ctx context.Context) error {
+	found, traces := s.found, make([][]model.Revision, len(s.found))
+	for rank := range found {
+		traces[rank] = found[rank].revisions
+	}
+	s.found = nil
+	if err := s.shard.judgeTraces(ctx, min(s.endPosition, s.reader.state.EndPosition), traces); err != nil {
+		return err
+	}
+	for rank, revisions := range traces {
+		header, judged, row := &revisions[0].Header, &revisions[len(revisions)-1].Header, &found[rank].row
+		header.Status, header.ConfirmedLoss, header.Gap = judged.Status, judged.ConfirmedLoss, judged.Gap
 		// Paging requires the sort key of the row, which differs for a history with several heads.
-		header := &revisions[len(revisions)-1].Header
 		header.AcceptedAtUnixMicro, header.StartUnixNano, header.EndUnixNano = row.AcceptedAtUnixMicro, row.StartUnixNano, row.EndUnixNano
-		if s.pending != nil {
-			header.Status = s.pending.GetStatus(revisions)
-		}
-		header.Gap, _ = manifest.GetGap(&revisions[len(revisions)-1]) // A read of the trace reports the error.
 		s.addIfMatching(header)
 	}
-	return err
+	return nil
 }
 
 // addLostTrace adds a trace of which only the row of match is left. That row has the hashes of the query's terms.
 func (s *searcher) addLostTrace(match candidate, header model.TraceHeader) {
 	header.AcceptedAtUnixMicro, header.Terms = match.cursor.AcceptedAtUnixMicro, slices.Clone(s.query.Terms)
-	// Such a trace awaits no host.
-	if s.query.GetCursor(&header) == match.cursor && !header.Terms.Contains(model.TermUnreachable, nil) {
+	if s.query.GetCursor(&header) == match.cursor {
+		header.Terms = s.selectTerms(header.Terms)
 		s.addIfMatching(&header)
 	}
 }
 
-// addIfMatching checks what the table cannot: a lost segment changes the status, and two terms may share a hash.
+// addIfMatching checks what the table cannot: the status and the gap follow from more than the row.
 func (s *searcher) addIfMatching(header *model.TraceHeader) {
-	hasGap := s.query.Gap == model.GapUnknown || header.Gap == s.query.Gap
-	if !hasGap || !table.MatchesHeader(header, s.query) || !header.Terms.ContainsAll(s.query.Terms) {
+	if hasGap := s.query.Gap == model.GapUnknown || header.Gap == s.query.Gap; !hasGap || !table.MatchesHeader(header, s.query) {
 		return
 	}
 	rank, isListed := slices.BinarySearchFunc(s.results, s.query.GetCursor(header), func(result model.TraceHeader, cursor model.Cursor) int {
@@ -321,7 +362,6 @@ func (s *searcher) addIfMatching(header *model.TraceHeader) {
 	if isListed {
 		return
 	}
-	header.Terms = s.selectTerms(header.Terms)
 	s.results = slices.Insert(s.results, rank, *header)
 	s.results = s.results[:min(len(s.results), s.query.Limit)]
 }

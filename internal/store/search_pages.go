@@ -179,6 +179,9 @@ func (s *Shard) ReadSearchedTraces(ctx context.Context, ids []model.TraceID, end
 		}
 		return err
 	})
+	if err == nil {
+		err = s.judgeTraces(ctx, endPosition, revisions)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read %d traces of shard %s: %w", len(ids), s.label, err)
 	}

@@ -5,20 +5,29 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store/index"
-	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
-// PendingTraces gives a search the status of a read. That differs from the status in the index only for a trace that has both
-// pending triggers and a finished revision, and is then not complete.
+// A row has the status that its revision's own facts show. This file finds the traces that have another.
+
+// listUncertainRanges returns the revisions that may have the status of query although their rows do not.
+func listUncertainRanges(log *coverage.Log, query *model.Query) coverage.Ranges {
+	switch query.Status {
+	case model.StatusCollecting:
+		return coverage.Ranges{log.GetUnsettledRange(status.MaxGapWait)}
+	case model.StatusIncomplete: // An unsettled trace may be overdue.
+		return log.ListAffectedRanges(log.GetUnsettledRange(0))
+	default:
+		return nil
+	}
+}
+
+// PendingTraces lists the traces that may be collecting or overdue because they are pending again.
 type PendingTraces interface {
 	// IteratePendingHistories yields batches that suit one task each.
 	IteratePendingHistories(yield func([]model.PendingHistory) bool)
-	// MayTriggersCause reports whether the pending triggers of a trace can give it status, whatever its revisions say.
-	MayTriggersCause(id model.TraceID, status model.Status) bool
-	// GetStatus takes the revisions of one trace, of which there is at least one.
-	GetStatus(revisions []model.Revision) model.Status
 }
 
 // searchPending adds the pending traces that have the status of the query although their rows may not. It reads no page of a
@@ -31,9 +40,7 @@ func (s *searcher) searchPending(ctx context.Context) error {
 		var ids []model.TraceID
 		var pages [][]index.Location
 		err := s.limits.RunTask(ctx, func() (err error) {
-			if ids, pages, err = s.selectFinished(histories); err == nil {
-				ids, pages, err = s.selectPossibleMatches(ids, pages)
-			}
+			ids, pages, err = s.selectFinished(histories)
 			return err
 		})
 		for start := 0; err == nil && start < len(ids); start += candidatesPerTask {
@@ -47,7 +54,7 @@ func (s *searcher) searchPending(ctx context.Context) error {
 	return nil
 }
 
-// selectFinished returns the IDs and the pages of those traces that may have a finished revision.
+// selectFinished returns the IDs and the pages of those traces that may have a finished revision and the status of the query.
 func (s *searcher) selectFinished(histories []model.PendingHistory) (ids []model.TraceID, pages [][]index.Location, err error) {
 	pendingIDs := make([]model.TraceID, len(histories))
 	for rank := range histories {
@@ -55,53 +62,17 @@ func (s *searcher) selectFinished(histories []model.PendingHistory) (ids []model
 	}
 	pendingPages, err := s.shard.index.FindPages(s.reader.state, pendingIDs)
 	for rank, locations := range pendingPages {
-		if locations = slices.DeleteFunc(locations, s.isBeyondEnd); len(locations) > 0 && locations[0].Position < histories[rank].FinishedBefore {
+		if locations = slices.DeleteFunc(locations, s.isBeyondEnd); len(locations) > 0 && locations[0].Position < histories[rank].FinishedBefore && s.mayHaveStatus(pendingIDs[rank]) {
 			ids, pages = append(ids, pendingIDs[rank]), append(pages, locations)
 		}
 	}
 	return ids, pages, err
 }
 
-// selectPossibleMatches uses only the index, because nearly every trace may be pending for a late span and its pages may be remote.
-// Without a trigger that causes it, the status differs from that of the last page only if an incomplete one holds over a collecting one.
-func (s *searcher) selectPossibleMatches(ids []model.TraceID, pages [][]index.Location) (selectedIDs []model.TraceID, selectedPages [][]index.Location, err error) {
-	var statuses map[int64]model.Status
-	if s.query.Status == model.StatusIncomplete {
-		statuses, err = s.findPageStatuses(pages, model.StatusCollecting, model.StatusIncomplete)
-	}
-	isIncomplete := func(page index.Location) bool { return statuses[page.Position] == model.StatusIncomplete }
-	for rank, locations := range pages {
-		mayHoldStatus := statuses[locations[len(locations)-1].Position] == model.StatusCollecting && slices.ContainsFunc(locations, isIncomplete)
-		if mayHoldStatus || s.pending.MayTriggersCause(ids[rank], s.query.Status) {
-			selectedIDs, selectedPages = append(selectedIDs, ids[rank]), append(selectedPages, locations)
-		}
-	}
-	return selectedIDs, selectedPages, err
-}
-
-// findPageStatuses returns the status of each of pages by its position, or zero if that is none of expected.
-func (s *searcher) findPageStatuses(pages [][]index.Location, expected ...model.Status) (map[int64]model.Status, error) {
-	statuses, packs := map[int64]model.Status{}, map[catalog.PackID]catalog.Pack{}
-	for _, page := range slices.Concat(pages...) {
-		pack, _ := s.reader.state.FindPackAt(page.Position)
-		statuses[page.Position], packs[pack.ID] = 0, pack
-	}
-	for _, pack := range packs {
-		for _, status := range expected {
-			err := s.shard.index.ReadTable(s.reader.state, pack, func(reader *table.Reader) error {
-				return reader.ForEachMatch(&model.Query{Status: status}, func(row table.Row, _ model.Cursor) {
-					position := pack.Position + int64(row.PageOffset)
-					if _, isListed := statuses[position]; isListed {
-						statuses[position] = status
-					}
-				})
-			})
-			if err != nil {
-				return nil, err
-			}
-		}
-	}
-	return statuses, nil
+// mayHaveStatus reads no page, because nearly every trace may be pending for a late span and its pages may be remote.
+func (s *searcher) mayHaveStatus(id model.TraceID) bool {
+	state := s.shard.node.coordinator.GetTraceState(s.shard.number, id)
+	return state.MayBeHeldBack(s.query.Status)
 }
 
 // addPendingTraces adds those traces that match. pages is parallel to ids.

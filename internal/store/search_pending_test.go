@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -8,48 +9,69 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // fixedPendingTraces implements PendingTraces.
-type fixedPendingTraces struct {
-	histories []model.PendingHistory
-	statuses  map[model.TraceID]model.Status
-	readCount int
-	// hasOnlyLateSpans says that no pending trigger has a name.
-	hasOnlyLateSpans bool
+type fixedPendingTraces []model.PendingHistory
+
+func (p fixedPendingTraces) IteratePendingHistories(yield func([]model.PendingHistory) bool) {
+	slices.Chunk([]model.PendingHistory(p), 70)(yield)
 }
 
-func (p *fixedPendingTraces) IteratePendingHistories(yield func([]model.PendingHistory) bool) {
-	slices.Chunk(p.histories, 70)(yield)
+// setLiveManifest gives a revision the manifest of a trace whose period is the instant at.
+func setLiveManifest(revision *model.Revision, at time.Duration) {
+	stored := manifest.Manifest{Status: model.StatusComplete, IsLive: true, Hosts: make([]manifest.Host, hostsPerTrace)}
+	stored.Facts = manifest.Facts{Start: at, End: at, TriggeredAt: at, FedAt: at, WrittenAt: at, DueFrom: at, WaitStart: at}
+	stored.Write(revision)
 }
 
-func (p *fixedPendingTraces) MayTriggersCause(model.TraceID, model.Status) bool {
-	return !p.hasOnlyLateSpans
+func newProof(at time.Duration) manifest.Proof {
+	return manifest.Proof{AcknowledgedAt: at, ReadUntil: at, VerifiedUntil: at}
 }
 
-func (p *fixedPendingTraces) GetStatus(revisions []model.Revision) model.Status {
-	p.readCount++
-	header := &revisions[len(revisions)-1].Header
-	if status, isPending := p.statuses[header.TraceID]; isPending {
-		return status
+func newSilence(host string, since time.Duration) coverage.Silence {
+	exception := manifest.Exception{Host: host, Reason: model.ReasonUnreachable, Proof: newProof(since), To: manifest.MaxTime}
+	return coverage.Silence{Host: host, IsListed: true, Exceptions: []manifest.Exception{exception}}
+}
+
+// updateCoverage commits at now that the hosts have proved the traces up to verifiedUntil.
+func (c *testCluster) updateCoverage(now, verifiedUntil time.Duration, silences ...coverage.Silence) {
+	update := &coverage.Update{Watermark: coverage.Watermark{Proof: newProof(verifiedUntil), Time: now}, Silences: silences}
+	update.Handover.Written = newProof(now)
+	stored := coverage.Range{End: c.getLeaderShard().GetEndPosition()}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.coverage = cmp.Or(c.coverage, new(coverage.Log)).Apply(now, stored, update)
+}
+
+// Every row says complete. A silent host, the watermark and pending triggers give most traces another status.
+func TestSearchSelectsTracesByTheStatusOfARead(t *testing.T) {
+	const silentSince, verifiedUntil = 50 * time.Minute, 120 * time.Minute
+	cluster, stored := startCluster(t, Config{}, useSmallLimits), newTraceGenerator(10).generateTraces(150)
+	shard, asRead := cluster.getLeaderShard(), slices.Clone(stored)
+	var pending fixedPendingTraces
+	for index := range stored {
+		at := time.Duration(index+1) * time.Minute
+		if setLiveManifest(&stored[index], at); index%10 == 9 {
+			cluster.storeSegments(10, stored[index-9:index+1]...)
+			cluster.updateCoverage(at, min(at, silentSince))
+		}
+		switch status := &asRead[index].Header.Status; {
+		case index%4 == 0 || at > verifiedUntil:
+			*status = model.StatusCollecting
+		case at > silentSince:
+			*status = model.StatusIncomplete
+		default:
+			*status = model.StatusComplete
+		}
 	}
-	return header.Status
-}
-
-func TestSearchSelectsPendingTracesByTheStatusOfARead(t *testing.T) {
-	cluster, generator := startCluster(t, Config{}, useSmallLimits), newTraceGenerator(10)
-	stored, shard := generator.generateTraces(150), cluster.getLeaderShard()
-	stored = append(stored, generator.reviseTraces(stored)...)
-	cluster.storeSegments(20, stored...)
-	pending := &fixedPendingTraces{statuses: map[model.TraceID]model.Status{}}
-	for index := 0; index < 150; index += 2 {
-		id := stored[index].Header.TraceID
-		pending.histories = append(pending.histories, model.PendingHistory{TraceID: id, FinishedBefore: shard.GetEndPosition()})
-		pending.statuses[id] = []model.Status{model.StatusCollecting, model.StatusIncomplete}[index/2%2]
-	}
-	asRead := slices.Clone(stored)
-	for index := range asRead {
-		asRead[index].Header.Status = pending.GetStatus(asRead[index : index+1])
+	cluster.updateCoverage(151*time.Minute, verifiedUntil, newSilence("b", silentSince))
+	for index := 0; index < len(stored); index += 4 {
+		cluster.setPendingTrigger(stored[index].Header.TraceID, model.Trigger{Name: "again"})
+		pending = append(pending, model.PendingHistory{TraceID: stored[index].Header.TraceID, FinishedBefore: shard.GetEndPosition()})
 	}
 	middle := time.UnixMicro(stored[75].Header.AcceptedAtUnixMicro)
 	for _, query := range []model.Query{
@@ -68,7 +90,7 @@ func TestSearchSelectsPendingTracesByTheStatusOfARead(t *testing.T) {
 				}
 				query.After = new(query.GetCursor(&page[len(page)-1]))
 			}
-			require.NotEmpty(t, expected)
+			require.True(t, len(expected) > 0 || status == model.StatusComplete && query.From.Equal(middle))
 			require.Equal(t, describeStatuses(expected), describeStatuses(actual), "query %+v", query)
 		}
 	}
@@ -81,40 +103,20 @@ func describeStatuses(headers []model.TraceHeader) (descriptions []string) {
 	return descriptions
 }
 
-func TestSearchReadsNoPendingTraceInItsFirstRound(t *testing.T) {
-	cluster, stored := startCluster(t, Config{}, useSmallLimits), newTraceGenerator(10).generateTraces(40)
-	pending, shard := &fixedPendingTraces{}, cluster.getLeaderShard()
-	for index := range stored {
-		stored[index].Header.Status = model.StatusCollecting
-		pending.histories = append(pending.histories, model.PendingHistory{TraceID: stored[index].Header.TraceID, FinishedBefore: shard.GetEndPosition()})
+func TestSearchReadsOnlyThePendingTracesThatMayHaveTheStatus(t *testing.T) {
+	cluster, stored := startCluster(t, Config{}, useSmallLimits), newTraceGenerator(10).generateTraces(3)
+	firstRound, lateSpan, newTrigger := stored[0].Header.TraceID, stored[1].Header.TraceID, stored[2].Header.TraceID
+	cluster.storeSegments(1, stored...)
+	shard := cluster.getLeaderShard()
+	cluster.setPendingTrigger(firstRound, model.Trigger{Name: "slow"})
+	cluster.setPendingTrigger(lateSpan, model.Trigger{})
+	cluster.setPendingTrigger(newTrigger, model.Trigger{Name: "again"})
+	histories := []model.PendingHistory{{TraceID: firstRound}, {TraceID: lateSpan, FinishedBefore: shard.GetEndPosition()}, {TraceID: newTrigger, FinishedBefore: shard.GetEndPosition()}}
+	for status, expected := range map[model.Status][]model.TraceID{model.StatusCollecting: {newTrigger}, model.StatusIncomplete: nil} {
+		search := searcher{shard: shard, query: &model.Query{Status: status}, reader: traceReader{state: shard.getCatalog()}, endPosition: shard.GetEndPosition()}
+		testutil.WaitUntil(t, "the index has the traces", func() bool {
+			actual, _, err := search.selectFinished(histories)
+			return err == nil && slices.Equal(expected, actual)
+		})
 	}
-	cluster.storeSegments(20, stored...)
-	results, err := shard.SearchWithin(t.Context(), model.Query{Status: model.StatusIncomplete}, nil, pending)
-	require.NoError(t, err)
-	require.Empty(t, results)
-	require.Zero(t, pending.readCount)
-}
-
-func TestSearchReadsOnlyThoseTracesWithLateSpansWhoseStatusMayHold(t *testing.T) {
-	cluster, generator := startCluster(t, Config{}, useSmallLimits), newTraceGenerator(10)
-	stored, shard := generator.generateTraces(40), cluster.getLeaderShard()
-	for index := range stored {
-		stored[index].Header.Status = model.StatusComplete
-	}
-	stored[0].Header.Status = model.StatusIncomplete
-	cluster.storeSegments(10, stored...)
-	streamingID := stored[0].Header.TraceID
-	pending := &fixedPendingTraces{statuses: map[model.TraceID]model.Status{streamingID: model.StatusIncomplete}, hasOnlyLateSpans: true}
-	for index := range stored {
-		pending.histories = append(pending.histories, model.PendingHistory{TraceID: stored[index].Header.TraceID, FinishedBefore: shard.GetEndPosition()})
-	}
-	for _, revision := range stored[:20] {
-		next := generator.generateNextRevision(revision.Header)
-		next.Header.Status = model.StatusCollecting
-		cluster.storeSegments(1, next)
-	}
-	results, err := shard.SearchWithin(t.Context(), model.Query{Status: model.StatusIncomplete}, nil, pending)
-	require.NoError(t, err)
-	require.Equal(t, []string{streamingID.String() + " incomplete"}, describeStatuses(results))
-	require.Equal(t, 1, pending.readCount)
 }

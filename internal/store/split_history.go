@@ -240,7 +240,7 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 	defer s.importMutex.Unlock()
 	s.historyGuard.setImportedIDs(ids)
 	defer s.historyGuard.setImportedIDs(nil)
-	if len(s.node.coordinator.GetPendingTriggers(s.number, id)) > 0 {
+	if len(s.node.coordinator.GetTraceState(s.number, id).Triggers) > 0 {
 		return errTracePending
 	}
 	if err := s.waitForExpiry(ctx, ids); err != nil {

@@ -111,13 +111,15 @@ func (f statusFleet) readFirstStatus(t *testing.T, hostIndex int, id client.Trac
 }
 
 // pendingTriggerEntry is the entry of a read for a trigger of agent-0 that is pending when the status of an earlier one is due.
-var pendingTriggerEntry = client.Missing{Host: "agent-0", Reason: "still_running", Detail: "the hosts have not verified a later trigger yet"}
+var pendingTriggerEntry = client.Missing{
+	Host: "agent-0", Reason: "still_running", Detail: "the request was still active, or was triggered again, when its status was due", Unverified: true,
+}
 
 // waitForLastTrigger is waitForTrace for a trace that agent-0 has triggered repeatedly since startTime. The last trigger may still be in
 // its export wait when the status of the first is due (H12). It skips such a read only if that is its only entry.
 func waitForLastTrigger(t *testing.T, coordinator *localcluster.Node, id client.TraceID, startTime time.Time) (trace *client.Trace) {
 	t.Helper()
-	const statusDeadline = 39500 * time.Millisecond
+	const statusDeadline = 39 * time.Second
 	testutil.WaitUntil(t, "the last trigger is verified", func() bool {
 		trace = waitForTrace(t, coordinator, id)
 		return time.Since(startTime) < statusDeadline || !slices.Equal(trace.Missing, []client.Missing{pendingTriggerEntry})

@@ -85,7 +85,7 @@ func testRepeatedTriggerWithLibrary(t *testing.T) {
 	fleet.testSecondTriggerVerifiesAgain(t, id, 1, func() { receiveInService(t, services[2], headers, oteltrace.SpanKindConsumer) })
 }
 
-// The seeded simulation in internal/coordinator/traversal covers this case on a simulated clock.
+// The seeded simulation in internal/coordinator/collect covers this case on a simulated clock.
 func testTriggerLongAfterHostDied(t *testing.T) {
 	if !*waitsForLateWindow {
 		t.Skip("requires -late-window and -timeout 15m")

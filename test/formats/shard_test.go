@@ -32,8 +32,8 @@ func TestManifestOfVersion1Opens(t *testing.T) {
 	))
 	require.NoError(t, err)
 	require.Equal(t, manifest.Manifest{
-		Status: model.StatusIncomplete, Evidence: manifest.EvidenceInferred, StoredAtUnixMicro: 1000,
-		Facts: manifest.Facts{HasGap: true, HasUncountedSpan: true},
+		Status: model.StatusIncomplete, Evidence: manifest.EvidenceInferred, StoredAtUnixMicro: 1000, FinishedAtUnixMicro: 1000,
+		Facts: manifest.Facts{WaitStart: 77},
 		Hosts: []manifest.Host{{
 			Name: "a", PinnedAtUnixMicro: 990, SummaryTag: 7, VisitCount: 2, CallCount: 3, SpanCount: 4,
 			Flags: manifest.HostRunning | manifest.HostSizeLimit | manifest.HostBufferLost | manifest.HostUnlinked | manifest.HostUncounted, EvictedSpanCount: 5, AccountedSpanCount: 6,
@@ -42,11 +42,11 @@ func TestManifestOfVersion1Opens(t *testing.T) {
 			{Name: "slow", Host: "a", AcceptedAtUnixMicro: 980},
 			{Name: "manual", Host: "c1", FromCoordinator: true, AcceptedAtUnixMicro: 1001},
 		},
-		Gaps:     []manifest.Missing{{Host: "b", Reason: model.ReasonEvicted, Confirmed: true, Detail: "detail"}},
+		Gaps:     []manifest.Missing{{Host: "b", Reason: model.ReasonEvicted, Confirmed: true, ReleasedDetail: "detail"}},
 		Warnings: []manifest.Warning{{Kind: "host_unverified", Host: "c", SpanID: [8]byte{8}}},
 		Progress: manifest.Progress{
 			Flags:         manifest.TraceRootFound | manifest.TraceCallsUnlisted,
-			SpanKibibytes: 9, WaitStart: 77, AwaitedHosts: []string{"d"},
+			SpanKibibytes: 9, AwaitedHosts: []string{"d"},
 			OpenCalls: []manifest.OpenCall{{
 				Call: model.Call{ID: 11, Callee: 12, Flags: model.CallAwaitingResult}, Caller: 13, Visited: 14, Recorded: true,
 			}},
@@ -69,7 +69,8 @@ func (c *recordingCatalog) Restore(snapshot []byte) error {
 	return nil
 }
 
-func (c *recordingCatalog) GetEndPosition() int64 { return 0 }
+func (*recordingCatalog) GetStartPosition() int64 { return 0 }
+func (*recordingCatalog) GetEndPosition() int64   { return 0 }
 
 func TestShardStateOfVersion1Opens(t *testing.T) {
 	restoredID, finishedID, firstID, secondID := model.TraceID{1}, model.TraceID{2}, model.TraceID{3}, model.TraceID{4}

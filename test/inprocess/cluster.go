@@ -140,17 +140,17 @@ func formatTrace(trace model.StoredTrace) (string, error) {
 		}
 	}
 	last := trace.Revisions[len(trace.Revisions)-1]
-	stored, err := manifest.Decode(last.Manifest)
+	stored, err := manifest.Read(&last)
 	if err != nil {
 		return "", err
 	}
-	entries, err := stored.ListMissing(last.Shared)
-	for _, missing := range entries {
+
+	for _, missing := range stored.ListMissing() {
 		hosts = append(hosts, missing.Host+" "+string(missing.Reason))
 	}
 	slices.Sort(names)
 	slices.Sort(hosts)
-	return fmt.Sprint(stored.Status, slices.Compact(names), hosts), err
+	return fmt.Sprint(stored.Status, slices.Compact(names), hosts), nil
 }
 
 // Host is an agent whose spans belong to a service with the host's name.

@@ -28,13 +28,12 @@ var finalResults = map[model.Outcome]string{
 }
 
 type pendingTrigger struct {
-	request     model.TriggerRequest
-	ruleName    string
-	origin      model.TraceID // The trace that matched. The trigger is retried while the buffer has spans of it or of its own trace.
-	delay       time.Duration
-	retryAt     time.Time
-	queuedAt    time.Time
-	isUncertain bool // An attempt may have been recorded.
+	request  model.TriggerRequest
+	ruleName string
+	origin   model.TraceID // The trace that matched. The trigger is retried while the buffer has spans of it or of its own trace.
+	delay    time.Duration
+	retryAt  time.Time
+	queuedAt time.Time
 }
 
 // Dispatcher submits the triggers of an Evaluator outside the ingest path. It is safe for concurrent use.
@@ -113,7 +112,6 @@ func (d *Dispatcher) SendResults(results []model.TriggerResult) {
 			d.finishTriggerLocked(trigger, final)
 			continue
 		}
-		trigger.isUncertain = trigger.isUncertain || result.Outcome == model.OutcomeUnknown
 		trigger.delay = min(max(2*trigger.delay, minRetryDelay), maxRetryDelay)
 		trigger.retryAt = time.Now().Add(trigger.delay/2 + rand.N(trigger.delay/2))
 		d.refused = append(d.refused, trigger)
@@ -134,9 +132,6 @@ func (d *Dispatcher) requeueRefused(now time.Time, holdsSpans func(model.TraceID
 	for _, trigger := range due {
 		isBuffered := holdsSpans(trigger.origin) || holdsSpans(trigger.request.TraceID) // Takes the buffer's lock, under which addTrigger is called.
 		d.mutex.Lock()
-		if trigger.isUncertain {
-			trigger.request.Age = now.Sub(trigger.queuedAt)
-		}
 		if isBuffered {
 			d.unsent = append(d.unsent, trigger.request)
 		} else {

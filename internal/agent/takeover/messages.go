@@ -57,7 +57,6 @@ type Trigger struct {
 	TraceID model.TraceID   `json:"trace_id"`
 	Name    string          `json:"name"`
 	Related *model.Related  `json:"related,omitempty"`
-	Age     time.Duration   `json:"age_ns,omitempty"` // model.TriggerRequest.Age.
 }
 
 // Result says that a Call was executed.

@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"slices"
-	"time"
 	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -41,16 +40,11 @@ var releasedChunk [chunkTriggers]trigger
 type origin struct {
 	requester     Requester
 	name, service string
-	priorAge      time.Duration // model.TriggerRequest.Age at the submission, in steps of priorAgeStep.
+	weight        uint32
 }
 
-// priorAgeStep lets the resubmissions of a storm share few origins.
-const priorAgeStep = 50 * time.Millisecond
-
 func newOrigin(requester Requester, request *model.TriggerRequest) origin {
-	// The least age that the wire keeps still marks a resubmission.
-	priorAge := max(request.Age.Truncate(priorAgeStep), min(request.Age, time.Microsecond))
-	return origin{requester, request.Name, request.Service, priorAge}
+	return origin{requester, request.Name, request.Service, request.Weight}
 }
 
 func (o *origin) countBytes() int { return originBytes + len(o.name) + len(o.service) }

@@ -1,8 +1,8 @@
 package uplink
 
 import (
+	"cmp"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,18 +10,15 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
-func TestResubmissionHasTheAgeOfItsFirstAttempt(t *testing.T) {
-	for _, priorAge := range []time.Duration{0, 2 * time.Second} {
+func TestResubmissionHasTheIDOfItsFirstAttempt(t *testing.T) {
+	for _, senderID := range []model.TriggerID{0, 7} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
-			startedAt := time.Now()
-			f.SubmitTriggers(make(outcomeChannel, 1), []model.TriggerRequest{{TraceID: model.TraceID{1}, Name: "slow", Age: priorAge}})
+			f.SubmitTriggers(make(outcomeChannel, 1), []model.TriggerRequest{{ID: senderID, TraceID: model.TraceID{1}, Name: "slow"}})
 			first := receiveMessage(t, f.a, wire.TypeTriggerRequest, wire.DecodeTriggerRequest)
-			require.Equal(t, priorAge, first.Age.Truncate(time.Millisecond))
-			time.Sleep(time.Second)
+			require.NotZero(t, first.ID)
+			require.Equal(t, cmp.Or(senderID, first.ID), first.ID)
 			f.a.send(wire.AppendTriggerResult(nil, &model.TriggerResult{RequestID: first.RequestID, Outcome: model.OutcomeUnknown}))
-			second := receiveMessage(t, f.a, wire.TypeTriggerRequest, wire.DecodeTriggerRequest)
-			require.GreaterOrEqual(t, second.Age, priorAge+time.Second-time.Millisecond)
-			require.LessOrEqual(t, second.Age, priorAge+time.Since(startedAt))
+			require.Equal(t, first.ID, receiveMessage(t, f.a, wire.TypeTriggerRequest, wire.DecodeTriggerRequest).ID)
 		})
 	}
 }

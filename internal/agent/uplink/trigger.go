@@ -96,11 +96,7 @@ func (u *Uplink) sendTriggerLocked(index uint32) {
 	if t.isSent = target.hasLeader(); !t.isSent {
 		return
 	}
-	request := model.TriggerRequest{ID: t.id, TraceID: t.traceID, RequestID: requestID, Name: source.name, Service: source.service, Age: source.priorAge}
-	if t.isUncertain || request.Age > 0 {
-		remaining := time.Duration(int32(t.deadline-u.getMilliseconds(time.Now()))+1) * time.Millisecond
-		request.Age += max(triggerTimeout-remaining, time.Microsecond)
-	}
+	request := model.TriggerRequest{ID: t.id, TraceID: t.traceID, RequestID: requestID, Name: source.name, Service: source.service, Weight: source.weight}
 	u.message = wire.AppendTriggerRequest(u.message[:0], &request)
 	priority := wire.Paced
 	if u.getStreamLocked(t.traceID).refusedName == source.name {

@@ -3,7 +3,7 @@ package collector
 import (
 	"slices"
 
-	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
@@ -16,20 +16,20 @@ type acceptanceRun struct {
 	count int
 }
 
-// AcceptTrigger implements traversal.Effects.
-func (l *eventLoop) AcceptTrigger(requester traversal.Requester) {
+// AnswerTrigger implements collect.Effects.
+func (l *eventLoop) AnswerTrigger(requester collect.Requester, outcome model.Outcome) {
 	recipient := requester.(*waiter)
-	if recipient.name != l.accepted.name {
-		l.countAccepted()
-		l.accepted.name = recipient.name
+	if outcome.IsAccepted() {
+		if recipient.name != l.accepted.name {
+			l.countAccepted()
+			l.accepted.name = recipient.name
+		}
+		l.accepted.count++
 	}
-	l.accepted.count++
-	recipient.sendOutcome(wire.Paced, model.OutcomeAccepted)
-}
-
-// AbandonTrigger implements traversal.Effects.
-func (*eventLoop) AbandonTrigger(requester traversal.Requester) {
-	requester.(*waiter).sendOutcome(wire.Paced, model.OutcomeUnknown)
+	if outcome == model.OutcomeAcceptedUnstored {
+		l.options.Metrics.unstoredAnswers.Inc()
+	}
+	recipient.sendOutcome(wire.Paced, outcome)
 }
 
 func (l *eventLoop) countAccepted() {

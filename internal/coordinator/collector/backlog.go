@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
-	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 // This file reports the event loop's measurements to admission.
 
 const (
-	// The shards that a node leads share nodeDataBudgetBytes for span data in traversals and unwritten segments.
-	nodeDataBudgetBytes = 2 * traversal.DataBudgetBytes
+	// The shards that a node leads share nodeDataBudgetBytes for span data in the engine and unwritten segments.
+	nodeDataBudgetBytes = 2 * collect.DataBudgetBytes
 	minDataBudgetBytes  = 32 << 20
 	// These divide --memory-limit into upper bounds of the two. Storing span data takes about four times its size.
 	nodeBudgetDivisor, minBudgetDivisor = 12, 24
@@ -37,13 +37,14 @@ func getDataBudget(memoryLimitBytes, leaderCount int64) int64 {
 	if memoryLimitBytes > 0 {
 		nodeBytes, minBytes = min(nodeBytes, memoryLimitBytes/nodeBudgetDivisor), min(minBytes, memoryLimitBytes/minBudgetDivisor)
 	}
-	return min(max(nodeBytes/leaderCount, minBytes), traversal.DataBudgetBytes)
+	return min(max(nodeBytes/leaderCount, minBytes), collect.DataBudgetBytes)
 }
 
 func (l *eventLoop) reportBacklog() {
 	budget := getDataBudget(l.options.MemoryLimitBytes, l.options.LeaderCount.Load())
 	l.engine.SetDataBudget(max(budget-l.segments.countBytes(), 0))
 	stats := l.engine.GetStats()
+	l.unsettledCount.Store(int64(stats.UnsettledTraces))
 	backlog := admission.Backlog{
 		Traces:          stats.AwaitingTraces + l.countOverdueTriggers(),
 		Bytes:           stats.UnfetchedBytes + l.segments.countBytes(),
@@ -54,7 +55,7 @@ func (l *eventLoop) reportBacklog() {
 		EvictionRate:    l.samples.evictionRate,
 		LeaderCount:     int(l.options.LeaderCount.Load()),
 	}
-	l.hasReportedBacklog = backlog.Traces+stats.ActiveTraces+stats.ParkedTraces > 0
+	l.hasReportedBacklog = backlog.Traces+stats.ActiveTraces > 0
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
 		unstartedCount := l.intake.submittedCount - l.startedCount
 		backlog.Traces += unstartedCount

@@ -50,7 +50,7 @@ func TestMeasurementsOfTheEventLoopCauseRefusals(t *testing.T) {
 		}
 		defer options.Hub.Close()
 		options.LeaderCount.Add(1)
-		l := newEventLoop(t.Context(), options, &Collector{inbox: new(inbox), intake: newIntake(options, nil, 0)}, new(sync.WaitGroup))
+		l := newEventLoop(t.Context(), options, &Collector{inbox: new(inbox), intake: newIntake(options, nil, 0)}, nil, new(sync.WaitGroup))
 		l.handledUntil = l.now
 		test.addBacklog(l)
 		l.reportBacklog()

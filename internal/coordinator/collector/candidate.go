@@ -17,7 +17,7 @@ const (
 // candidate is a trigger that awaits its admission.
 type candidate struct {
 	request        model.TriggerRequest
-	trigger        model.Trigger // Without its time.
+	trigger        model.Trigger // Without its time, ID and weight.
 	recipient      waiter
 	originPressure float64
 	deferralCount  int
@@ -37,7 +37,7 @@ func (in *intake) submitCandidate(c candidate) {
 // name's limit, it repeats the decision after their reports instead.
 func (in *intake) considerLocked(now time.Time, c *candidate) (outcome model.Outcome, isRefused bool) {
 	if outcome = in.admitLocked(now, &c.request, c.originPressure); outcome == model.OutcomeAccepted {
-		c.trigger.AcceptedAtUnixMicro = now.UnixMicro()
+		c.trigger.AcceptedAtUnixMicro, c.trigger.ID, c.trigger.Weight = now.UnixMicro(), c.request.ID, c.request.Weight
 		in.appendLocked(c.request.TraceID, c.trigger, c.recipient)
 		return outcome, false
 	}

@@ -1,4 +1,4 @@
-// Package collector runs one shard for one term of leadership. It connects the pure traversal engine to agents, the
+// Package collector runs one shard for one term of leadership. It connects the pure engine of package collect to agents, the
 // Raft log and the store.
 //
 // One goroutine owns the engine and consumes an inbox. Applied log entries enter the inbox in log order, so the
@@ -6,9 +6,7 @@
 // are released only after the engine has seen the revision's commit. The inbox has no fixed size: admission bounds
 // the active traces, and credit bounds the data that hosts send for them.
 //
-// A trigger is answered once it is committed, the gateways have written its key to their agents, and its spans are stored.
-//
-// Nothing here is replicated. When the term ends, the next leader starts again from the pending triggers.
+// Nothing here is replicated. When the term ends, the next leader continues from the pending traces and the coverage log.
 package collector
 
 import (
@@ -71,6 +69,8 @@ type Collector struct {
 	intake   *intake
 	inbox    *inbox
 	stopped  <-chan struct{}
+
+	unsettledCount atomic.Int64
 }
 
 // Start resumes every pending trigger. The caller must not apply a log entry during the call. publish must make the hub's
@@ -83,12 +83,11 @@ func Start(options Options, publish func(*Collector), goroutines *sync.WaitGroup
 	pending := options.State.ListPending()
 	collector.intake = newIntake(&options, collector.inbox, len(pending))
 	publish(collector)
-	loop := newEventLoop(ctx, &options, collector, goroutines)
+	loop := newEventLoop(ctx, &options, collector, pending, goroutines)
 	options.proposer.prependRecord(loop.tracker.TakeRecord(loop.now))
 	goroutines.Go(func() { loop.run(pending) })
 	goroutines.Go(func() { loop.manifestLoader.run(ctx) })
 	goroutines.Go(func() { loop.dataLoader.run(ctx) })
-	goroutines.Go(func() { loop.rechecker.run(ctx) })
 	goroutines.Go(func() { options.proposer.run(ctx, collector.intake.queueBatches) })
 }
 
@@ -140,6 +139,9 @@ func (c *Collector) GetLoad() (load float64) {
 	c.intake.updateAdmission(func(controller *admission.Controller, _ time.Duration) { load = controller.GetLoad() })
 	return load
 }
+
+// CountUnsettled returns the count of traces that are no longer pending, and await their first status.
+func (c *Collector) CountUnsettled() int { return int(c.unsettledCount.Load()) }
 
 // RedirectTriggers answers the trigger requests among messages on a node that does not lead their shard.
 func RedirectTriggers(messages []hub.Message) {

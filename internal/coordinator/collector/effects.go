@@ -3,15 +3,15 @@ package collector
 import (
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
-	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
-	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 )
 
-// This file implements traversal.Effects and feed.Sender.
+// This file implements collect.Effects and feed.Sender.
 
 func (l *eventLoop) SendPin(view *feed.Host, request *model.PinRequest) {
 	if host := l.fleet.getHost(view); host != nil {
@@ -42,7 +42,7 @@ func (l *eventLoop) SendReplay(view *feed.Host, section *model.Feed) {
 	l.options.Metrics.replays.Inc()
 }
 
-func (l *eventLoop) LoadRevisions(load traversal.Load) {
+func (l *eventLoop) LoadRevisions(load collect.Load) {
 	if load.WithData {
 		l.dataLoader.queueLoads(load)
 	} else {
@@ -50,29 +50,20 @@ func (l *eventLoop) LoadRevisions(load traversal.Load) {
 	}
 }
 
-func (l *eventLoop) StoreRevision(revision *model.Revision, triggerIndex uint64) {
-	if l.options.Metrics.revisions[revision.Header.Status].Inc(); revision.Header.ConfirmedLoss {
-		l.options.Metrics.confirmedLoss.Inc()
-	}
-	l.segments.addRevision(l.ctx, revision, triggerIndex)
+func (l *eventLoop) StoreRevision(revision *model.Revision) {
+	l.options.Metrics.countRevision(&revision.Header)
+	l.segments.addRevision(l.ctx, revision)
 }
 
-func (l *eventLoop) DiscardTrace(id model.TraceID, triggerIndex uint64) {
-	l.options.proposer.queueCommand(&shard.Command{Completions: []shard.Completion{{TraceID: id, TriggerIndex: triggerIndex}}}, func(uint64) {
-		l.inbox.addAction(func(loop *eventLoop) { loop.engine.HandleCommitted(loop.now, id) })
-	})
+func (l *eventLoop) RenewKey(id model.TraceID) { l.intake.renewKey(id) }
+
+func (l *eventLoop) GetTraceState(id model.TraceID) status.State {
+	return l.options.State.GetTraceState(id)
 }
 
-func (l *eventLoop) Reopen(id model.TraceID, host string) {
-	if host != "" {
-		l.options.Metrics.reopened.Inc()
-	}
-	l.intake.reopen(id, host)
-}
-
-func (l *eventLoop) CountGaps(id model.TraceID, gaps []manifest.Missing) {
-	now := time.Now()
-	for _, gap := range gaps {
-		l.options.Metrics.Unresolved.CountGap(now, id, gap.Reason, gap.Destination)
+func (l *eventLoop) CountFinished(id model.TraceID, judged *manifest.Manifest, gap model.Gap) {
+	l.options.Metrics.countFinished(judged.Status, gap)
+	for _, entry := range judged.Gaps {
+		l.options.Metrics.Unresolved.CountGap(time.Now(), id, entry.Reason, entry.Destination)
 	}
 }

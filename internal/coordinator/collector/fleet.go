@@ -7,7 +7,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // fleetRefreshDelayPerHost bounds the share of the event loop that comparing its hosts with the hub's takes.
@@ -111,12 +110,9 @@ func (f *fleet) refreshIfDue(now time.Duration) {
 func readRegistration(now time.Duration, agent *hub.Host) feed.Registration {
 	info := agent.GetInfo()
 	registration := feed.Registration{Name: info.Name, ServiceNames: info.Services, Roles: info.Roles, IsFirstIncarnation: !info.Reincarnated}
-	registration.IsUnregistered = !agent.IsRegistered()
+	registration.Incarnation, registration.IsUnregistered = info.Incarnation, !agent.IsRegistered()
 	for _, address := range info.Addresses {
 		registration.Addresses = append(registration.Addresses, model.HashHostAddress(address))
-	}
-	for _, service := range info.Services {
-		registration.Services = append(registration.Services, manifest.HashService([]byte(service)))
 	}
 	if leftAt, isExpired := agent.GetDeparture(); !leftAt.IsZero() {
 		registration.HasLeft, registration.IsExpired = true, isExpired

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
-	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
@@ -65,7 +65,7 @@ func (q *inbox) removeInlineData(message wire.Message) (body []byte) {
 	var report model.Report
 	if message.Type != wire.TypeReport || wire.DecodeReport(message.Body, &report) != nil || len(report.Data) == 0 {
 		body = slices.Clone(message.Body)
-	} else if len(report.Data) > traversal.InlineCreditBytes {
+	} else if len(report.Data) > collect.InlineCreditBytes {
 		return message.Body
 	} else {
 		// An answer that ends before the requested offset would count as a repeated one, and not end the fetch.

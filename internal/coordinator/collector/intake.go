@@ -26,7 +26,6 @@ type waiter struct {
 	name      string // Of the trigger.
 	session   *hub.Session
 	requestID uint64
-	age       time.Duration // model.TriggerRequest.Age.
 	outcome   chan<- model.Outcome
 }
 
@@ -104,17 +103,6 @@ type triggerBatch struct {
 	fedAt       time.Duration // The shard time of its keys, once the event loop has them.
 }
 
-// listSubmissionsWithAges returns the submissions for the log.
-func (b *triggerBatch) listSubmissionsWithAges() (submissions []shard.Submission) {
-	if !slices.ContainsFunc(b.waiters, func(listed waiter) bool { return listed.age > 0 }) {
-		return b.submissions
-	}
-	for index, submission := range b.submissions {
-		submissions = shard.AppendSubmission(submissions, submission, b.waiters[index].age)
-	}
-	return submissions
-}
-
 // intake admits triggers and proposes them in batches. A refusal does not wait for the event loop.
 type intake struct {
 	options *Options
@@ -150,7 +138,7 @@ func (in *intake) submitRequests(messages []hub.Message) {
 		in.sendRefusalsLocked()
 		next := candidate{
 			request: in.request, trigger: model.Trigger{Name: in.request.Name, Host: session.Host.Name},
-			recipient: waiter{session: session, requestID: in.request.RequestID, age: in.request.Age}, originPressure: session.Host.GetStatus().PinPressure,
+			recipient: waiter{session: session, requestID: in.request.RequestID}, originPressure: session.Host.GetStatus().PinPressure,
 		}
 		if outcome, isRefused := in.considerLocked(now, &next); isRefused {
 			in.refusals.addResult(session, &in.request, outcome)
@@ -171,17 +159,17 @@ func (in *intake) sendRefusalsLocked() {
 func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan model.Outcome {
 	result := make(chan model.Outcome, 1)
 	in.submitCandidate(candidate{
-		request: *request, trigger: model.Trigger{Name: request.Name, Host: receiver, FromCoordinator: true}, recipient: waiter{outcome: result, age: request.Age},
+		request: *request, trigger: model.Trigger{Name: request.Name, Host: receiver, FromCoordinator: true}, recipient: waiter{outcome: result},
 	})
 	return result
 }
 
-// reopen submits a nameless trigger, which is exempt from admission.
-func (in *intake) reopen(id model.TraceID, hostName string) {
+// renewKey submits a nameless trigger, which is exempt from admission.
+func (in *intake) renewKey(id model.TraceID) {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	if !in.closed {
-		in.appendLocked(id, model.Trigger{Host: hostName, AcceptedAtUnixMicro: time.Now().UnixMicro()}, waiter{})
+		in.appendLocked(id, model.Trigger{AcceptedAtUnixMicro: time.Now().UnixMicro()}, waiter{})
 	}
 }
 
@@ -227,8 +215,8 @@ func (in *intake) queueBatches() {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	for _, batch := range in.batches[in.proposedCount:] {
-		in.options.proposer.queueCommand(&shard.Command{Submissions: batch.listSubmissionsWithAges()}, func(index uint64) {
-			in.inbox.addAction(func(loop *eventLoop) { loop.startTraversals(index, batch) })
+		in.options.proposer.queueCommand(&shard.Command{Submissions: batch.submissions}, func(index uint64) {
+			in.inbox.addAction(func(loop *eventLoop) { loop.addTriggers(index, batch) })
 		})
 	}
 	in.proposedCount = len(in.batches)

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
@@ -25,15 +25,15 @@ const (
 	slowLookupTimeout = 30 * time.Minute
 )
 
-// loader reads stored revisions for the engine. Its reads are linearizable, because the engine releases the pins of
-// a trace that the store does not know, and a deposed leader's store may be behind.
+// loader reads stored revisions for the engine. A read that no trigger precedes is linearizable, because the engine
+// releases the pins of a trace that the store does not know, and a deposed leader's store may be behind.
 type loader struct {
 	options  *Options
 	inbox    *inbox
 	withData bool
 	// Tests replace these functions.
 	waitForReadIndex func(context.Context) error
-	lookUp           func(context.Context, []traversal.Load) error
+	lookUp           func(context.Context, []collect.Load) error
 
 	chunkLength int
 	timeout     time.Duration
@@ -44,7 +44,7 @@ type loader struct {
 	errorLog rate.Sometimes
 
 	mutex  sync.Mutex
-	queued []traversal.Load
+	queued []collect.Load
 }
 
 func newLoader(options *Options, events *inbox, withData bool) *loader {
@@ -63,7 +63,7 @@ func newLoader(options *Options, events *inbox, withData bool) *loader {
 	return create(chunkLength, lookupTimeout, create(1, slowLookupTimeout, nil))
 }
 
-func (l *loader) queueLoads(loads ...traversal.Load) {
+func (l *loader) queueLoads(loads ...collect.Load) {
 	l.mutex.Lock()
 	l.queued = append(l.queued, loads...)
 	l.mutex.Unlock()
@@ -76,14 +76,15 @@ func (l *loader) run(ctx context.Context) {
 		defer goroutines.Wait()
 		goroutines.Go(func() { l.slowLoader.run(ctx) })
 	}
-	limiter := rate.NewLimiter(rate.Every(minSegmentInterval), segmentBurst)
+	limiter := rate.NewLimiter(rate.Every(tickInterval), segmentBurst)
 	for wait.ForChannel(ctx, l.wake) && limiter.Wait(ctx) == nil {
 		l.mutex.Lock()
 		loads := l.queued
 		l.queued = nil
 		l.mutex.Unlock()
 		failed := loads
-		if l.waitForReadIndex(ctx) == nil {
+		needsReadIndex := slices.ContainsFunc(loads, func(load collect.Load) bool { return load.NeedsReadIndex })
+		if !needsReadIndex || l.waitForReadIndex(ctx) == nil {
 			failed = l.loadInChunks(ctx, loads, l.chunkLength)
 		}
 		if len(failed) > 0 && wait.Sleep(ctx, retryInterval) {
@@ -93,7 +94,7 @@ func (l *loader) run(ctx context.Context) {
 }
 
 // loadInChunks repeats a failed chunk trace by trace, so that one unreadable trace holds up no other.
-func (l *loader) loadInChunks(ctx context.Context, loads []traversal.Load, chunkLength int) (failed []traversal.Load) {
+func (l *loader) loadInChunks(ctx context.Context, loads []collect.Load, chunkLength int) (failed []collect.Load) {
 	for chunk := range slices.Chunk(loads, chunkLength) {
 		lookupCtx, cancel := context.WithTimeout(ctx, l.timeout)
 		err := l.lookUp(lookupCtx, chunk)
@@ -117,7 +118,7 @@ func (l *loader) loadInChunks(ctx context.Context, loads []traversal.Load, chunk
 	return failed
 }
 
-func (l *loader) loadChunk(ctx context.Context, loads []traversal.Load) error {
+func (l *loader) loadChunk(ctx context.Context, loads []collect.Load) error {
 	ids := make([]model.TraceID, len(loads))
 	for index, load := range loads {
 		ids[index] = load.TraceID
@@ -147,7 +148,7 @@ func (l *loader) loadChunk(ctx context.Context, loads []traversal.Load) error {
 }
 
 // loadByRevision waits for the event loop after each revision, so that it holds only one.
-func (l *loader) loadByRevision(ctx context.Context, load traversal.Load) error {
+func (l *loader) loadByRevision(ctx context.Context, load collect.Load) error {
 	revisions, err := l.options.Store.LookupLazily(ctx, load.TraceID)
 	if err != nil {
 		return err

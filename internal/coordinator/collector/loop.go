@@ -5,15 +5,15 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
-	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/settings"
-	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
@@ -21,8 +21,6 @@ const (
 	idleTickInterval = 100 * time.Millisecond
 	// A longer step of the clock is a pause of the process.
 	maxClockStep = 250 * time.Millisecond
-	// shardTimeInterval bounds the shard time that a restarted replica misses while triggers are pending.
-	shardTimeInterval = time.Second
 	// eventsPerClockRead is the number of events between checks of the clock.
 	eventsPerClockRead = 256
 )
@@ -34,22 +32,21 @@ type eventLoop struct {
 	intake   *intake
 	inbox    *inbox
 	tracker  *feed.Tracker
-	engine   *traversal.Engine
+	engine   *collect.Engine
 	fleet    *fleet
 	outbox   outbox
 	segments *segmentWriter
 	settings *settings.Settings
 
 	manifestLoader, dataLoader *loader
-	rechecker                  *rechecker
-	recheckVersion             int
 
-	now                             time.Duration // Shard time.
-	handledUntil                    time.Duration // Every event that entered the inbox before this time has been handled.
-	nextTickAt, shardTimeProposedAt time.Duration
-	timer                           *time.Timer
-	wakeupAt                        time.Duration // When timer fires.
+	now          time.Duration // Shard time.
+	handledUntil time.Duration // Every event that entered the inbox before this time has been handled.
+	nextTickAt   time.Duration
+	timer        *time.Timer
+	wakeupAt     time.Duration // When timer fires.
 
+	unsettledCount     *atomic.Int64
 	startedCount       int // Triggers of this term that the engine has received.
 	load               float64
 	samples            pinSamples
@@ -63,21 +60,25 @@ type eventLoop struct {
 	ack        model.FeedAck
 }
 
-func newEventLoop(ctx context.Context, options *Options, collector *Collector, goroutines *sync.WaitGroup) *eventLoop {
+func newEventLoop(ctx context.Context, options *Options, collector *Collector, pending []shard.PendingTrace, goroutines *sync.WaitGroup) *eventLoop {
 	loop := &eventLoop{
-		ctx: ctx, options: options, intake: collector.intake, inbox: collector.inbox,
+		ctx: ctx, options: options, intake: collector.intake, inbox: collector.inbox, unsettledCount: &collector.unsettledCount,
 		segments:       newSegmentWriter(options, collector.inbox, goroutines),
 		manifestLoader: newLoader(options, collector.inbox, false), dataLoader: newLoader(options, collector.inbox, true),
-		rechecker: &rechecker{options: options, inbox: collector.inbox, wake: wait.NewSignal()},
-		now:       options.clock.getTime(), timer: time.NewTimer(0),
+		now: options.clock.getTime(), timer: time.NewTimer(0),
+	}
+	var oldestPendingPosition uint64
+	if len(pending) > 0 {
+		oldestPendingPosition = pending[0].TriggerIndex
 	}
 	loop.fleet = newFleet(loop.now, options.Hub, feed.Options{
-		Shard: uint32(options.Shard), Term: options.Term, Log: options.State.GetFeed(), Record: options.State.GetCoverage(),
+		Shard: uint32(options.Shard), Term: options.Term, Log: options.State.GetFeed(), Record: options.State.GetFleetRecord(),
+		Coverage: options.State.GetCoverage(), OldestPendingPosition: oldestPendingPosition,
 		ShardCount: options.ShardCount, CommittedAt: options.State.GetTime(), ReplayBytesPerSecond: options.ReplayBytesPerSecond,
 	}, loop)
 	loop.tracker = loop.fleet.tracker
 	loop.tracker.Phase = time.Duration(time.Now().UnixNano())%time.Hour - loop.now
-	loop.engine = traversal.NewEngine(loop.now, traversal.Options{MaxTraceBytes: model.MaxTraceBytes, GetWallTime: time.Now}, loop.tracker, loop)
+	loop.engine = collect.NewEngine(loop.now, collect.Options{MaxTraceBytes: model.MaxTraceBytes, GetWallTime: time.Now}, loop.tracker, loop)
 	loop.applySettings()
 	return loop
 }
@@ -87,8 +88,8 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 	l.options.LeaderCount.Add(1)
 	defer l.options.LeaderCount.Add(-1)
 	l.handledUntil = l.now
-	for _, trace := range pending {
-		l.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.PendingSince, trace.TriggeredAt, trace.Age)
+	for index := range pending {
+		l.engine.ResumeTrace(&pending[index])
 	}
 	defer l.timer.Stop()
 	defer l.abandonTriggers()
@@ -102,8 +103,8 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 		takenAt := l.now
 		events = l.inbox.takeEvents(events)
 		for i := range events {
-			if i%traversal.PrefetchCount == 0 {
-				l.prefetchReports(events[i:min(i+traversal.PrefetchCount, len(events))])
+			if i%collect.PrefetchCount == 0 {
+				l.prefetchReports(events[i:min(i+collect.PrefetchCount, len(events))])
 			}
 			isAction := events[i].action != nil // An action can involve thousands of traces.
 			if l.handleEvent(&events[i]); i%eventsPerClockRead == eventsPerClockRead-1 {
@@ -115,6 +116,9 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 			}
 		}
 		l.handledUntil = takenAt
+		if len(events) > 0 && l.tracker.Tick == 0 { // A quiet shard acts on an answer at once.
+			l.nextTickAt = l.now
+		}
 		l.runDueTasks()
 		l.scheduleWakeup()
 	}
@@ -126,7 +130,7 @@ func (l *eventLoop) scheduleWakeup() {
 	delay := l.options.Clock.GetDelay(time.Now())
 	switch {
 	case delay > 0:
-	case l.hasTraces() || l.hasReportedBacklog || len(l.unaccepted) > 0:
+	case l.engine.HasWork() || l.hasReportedBacklog || len(l.unaccepted) > 0:
 		delay = l.getNextMultiple(tickInterval) - l.now
 	default:
 		delay = l.getNextMultiple(idleTickInterval) - l.now
@@ -141,15 +145,10 @@ func (l *eventLoop) getNextMultiple(interval time.Duration) time.Duration {
 	return (l.now + l.tracker.Phase).Truncate(interval) + interval - l.tracker.Phase
 }
 
-func (l *eventLoop) hasTraces() bool {
-	stats := l.engine.GetStats()
-	return stats.ActiveTraces+stats.ParkedTraces+stats.QueuedTraces > 0
-}
-
 func (l *eventLoop) advanceClock() {
 	previous := l.now
 	if l.now = l.options.clock.getTime(); l.now-previous > maxClockStep {
-		l.engine.HandlePause(l.now, l.now-previous)
+		l.engine.HandlePause(l.now - previous)
 		l.handledUntil += l.now - previous
 	}
 }
@@ -167,15 +166,15 @@ func (l *eventLoop) runDueTasks() {
 		}
 		l.removeAnswered()
 		l.reportBacklog()
-		l.proposeCoverage()
-		if l.recheckVersion != l.engine.GetRecheckVersion() {
-			l.recheckVersion = l.engine.GetRecheckVersion()
-			l.rechecker.wake.Notify()
+		if record := l.tracker.TakeRecord(l.now); record != nil {
+			l.options.proposer.queueCommand(&shard.Command{FleetRecord: record}, nil)
 		}
 	}
-	l.tracker.SendDueSections(l.now, l.hasTraces())
+	l.tracker.SendDueSections(l.now, l.engine.HasWork())
 	l.outbox.sendAll()
-	l.segments.submitIfDue(l.ctx)
+	if l.segments.hasCapacity() && l.engine.IsCommitDue(l.now) && l.segments.takeTurn() {
+		l.segments.submitSegment(l.ctx, l.engine.TakeCommit(l.now))
+	}
 }
 
 func (l *eventLoop) applySettings() {
@@ -185,21 +184,11 @@ func (l *eventLoop) applySettings() {
 	}
 }
 
-// proposeCoverage proposes the tracker's record if it is due, and otherwise an empty command if traces are waiting and the
-// log has no recent shard time.
-func (l *eventLoop) proposeCoverage() {
-	record := l.tracker.TakeRecord(l.now)
-	if record != nil || l.hasReportedBacklog && l.now-max(l.shardTimeProposedAt, l.options.State.GetTime()) >= shardTimeInterval {
-		l.shardTimeProposedAt = l.now
-		l.options.proposer.queueCommand(&shard.Command{Coverage: record}, nil)
-	}
-}
-
-func (l *eventLoop) startTraversals(index uint64, batch *triggerBatch) {
+func (l *eventLoop) addTriggers(index uint64, batch *triggerBatch) {
 	l.intake.removeBatch(batch)
 	l.startedCount += len(batch.submissions)
 	for i, submission := range batch.submissions {
-		l.engine.AddTriggerWithAge(l.now, submission.TraceID, index, submission.Trigger, &batch.waiters[i], batch.waiters[i].age)
+		l.engine.AddTrigger(l.now, submission.TraceID, index, submission.Trigger, &batch.waiters[i])
 	}
 	batch.submissions, batch.fedAt, l.unaccepted = nil, l.tracker.GetNextSectionTime(l.now), append(l.unaccepted, batch)
 }
@@ -211,7 +200,7 @@ func (l *eventLoop) finishSegment(committed *openSegment) {
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
 		controller.RecordStored(now, committed.dataCount, committed.byteCount)
 	})
-	for ids := range slices.Chunk(committed.traceIDs, traversal.PrefetchCount) {
+	for ids := range slices.Chunk(committed.traceIDs, collect.PrefetchCount) {
 		l.engine.PrefetchTraces(ids)
 		l.engine.HandleCommitted(l.now, ids...)
 	}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
-	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/system/prefetch"
@@ -26,7 +26,7 @@ func (l *eventLoop) prefetchReports(events []event) {
 		body := events[index].message.Body
 		prefetch.LoadSlice(body[:min(len(body), prefetchBytes)])
 	}
-	ids := make([]model.TraceID, 0, traversal.PrefetchCount)
+	ids := make([]model.TraceID, 0, collect.PrefetchCount)
 	for index := range events {
 		if message := &events[index].message; message.Type == wire.TypeReport {
 			ids = append(ids, wire.PeekTraceID(message.Body))

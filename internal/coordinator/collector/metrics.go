@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
-	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/coordinator/unresolved"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -36,10 +36,11 @@ type Metrics struct {
 	// nameCount is the size of byName.
 	nameCount atomic.Int64
 
-	reopened, pinRequests, storedBytes, feedKeys, feedBytes, replays, confirmedLoss prometheus.Counter
-	refusalCauses                                                                   *prometheus.CounterVec
-	revisions                                                                       [model.StatusIncomplete + 1]prometheus.Counter
-	load, activeTraces, parkedTraces, backlogBytes, hostLag                         *prometheus.GaugeVec
+	unstoredAnswers, reopened, pinRequests, storedBytes, feedKeys, feedBytes, replays, confirmedLoss prometheus.Counter
+	refusalCauses                                                                                    *prometheus.CounterVec
+	revisions                                                                                        [model.StatusIncomplete + 1]prometheus.Counter
+	finished                                                                                         [model.StatusIncomplete + 1][model.GapConfirmed + 1]prometheus.Counter
+	load, activeTraces, parkedTraces, backlogBytes, hostLag                                          *prometheus.GaugeVec
 }
 
 // NewMetrics registers the metrics of docs/monitoring.md.
@@ -53,26 +54,33 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"shard"})
 	}
 	metrics := &Metrics{
-		triggers:      prometheus.NewDesc("triggers_total", "Admission decisions.", []string{"name", "outcome"}, nil),
-		reopened:      newCounter("reopened_traces_total", "Finished traces that a host reopened."),
-		pinRequests:   newCounter("pin_requests_total", "Pin and fetch requests sent to agents."),
-		storedBytes:   newCounter("stored_bytes_total", "Bytes of committed segments, before replication."),
-		feedKeys:      newCounter("broadcast_fingerprints_total", "Triggers sent in the feed."),
-		feedBytes:     newCounter("broadcast_bytes_total", "Bytes of the trigger feed, summed over agents."),
-		replays:       newCounter("feed_replays_total", "Batches of the trigger feed that were repeated for one agent."),
-		confirmedLoss: newCounter("confirmed_loss_total", "Finished revisions in which a record proves the loss of spans."),
-		parkedTraces:  newShardGauge("parked_traces", "Unfinished traces of a led shard whose spans are stored."),
-		load:          newShardGauge("load_ratio", "Backlog of a led shard relative to its limit. Refusals start at 1."),
-		activeTraces:  newShardGauge("active_traces", "Unfinished traces of a led shard."),
-		hostLag:       newShardGauge("host_lag_seconds", "Time by which the hosts of most traces are behind the feed or their input."),
-		backlogBytes:  newShardGauge("backlog_bytes", "Pinned bytes that a led shard has not stored yet."),
+		triggers:        prometheus.NewDesc("triggers_total", "Admission decisions.", []string{"name", "outcome"}, nil),
+		reopened:        newCounter("reopened_traces_total", "Revisions that follow an earlier one of their trace."),
+		unstoredAnswers: newCounter("unstored_answers_total", "Accepted triggers that were answered before their spans were stored."),
+		pinRequests:     newCounter("pin_requests_total", "Pin and fetch requests sent to agents."),
+		storedBytes:     newCounter("stored_bytes_total", "Bytes of committed segments, before replication."),
+		feedKeys:        newCounter("broadcast_fingerprints_total", "Triggers sent in the feed."),
+		feedBytes:       newCounter("broadcast_bytes_total", "Bytes of the trigger feed, summed over agents."),
+		replays:         newCounter("feed_replays_total", "Batches of the trigger feed that were repeated for one agent."),
+		confirmedLoss:   newCounter("confirmed_loss_total", "Revisions in which a record proves the loss of spans."),
+		parkedTraces:    newShardGauge("parked_traces", "Stored traces that a led shard keeps in memory for their late spans."),
+		load:            newShardGauge("load_ratio", "Backlog of a led shard relative to its limit. Refusals start at 1."),
+		activeTraces:    newShardGauge("active_traces", "Traces of a led shard with a trigger or a report that is not stored yet."),
+		hostLag:         newShardGauge("host_lag_seconds", "Time by which the hosts of most traces are behind the feed or their input."),
+		backlogBytes:    newShardGauge("backlog_bytes", "Pinned bytes that a led shard has not stored yet."),
 	}
 	metrics.refusalCauses = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "overload_decisions_total", Help: "Decisions to refuse one or several consecutive triggers, by the measure that was over its limit.",
 	}, []string{"cause"})
-	revisions := factory.NewCounterVec(prometheus.CounterOpts{Name: "revisions_total", Help: "Trace revisions written."}, []string{"status"})
+	revisions := factory.NewCounterVec(prometheus.CounterOpts{Name: "revisions_total", Help: "Trace revisions written, by the status that their own facts show."}, []string{"status"})
 	for status := model.StatusCollecting; status <= model.StatusIncomplete; status++ {
 		metrics.revisions[status] = revisions.WithLabelValues(status.String())
+	}
+	finished := factory.NewCounterVec(prometheus.CounterOpts{Name: "finished_traces_total", Help: "Traces by their first status and gap."}, []string{"status", "gap"})
+	for status := model.StatusComplete; status <= model.StatusIncomplete; status++ {
+		for gap := model.GapNone; gap <= model.GapConfirmed; gap++ {
+			metrics.finished[status][gap] = finished.WithLabelValues(status.String(), gap.String())
+		}
 	}
 	registerer.MustRegister(metrics)
 	return metrics
@@ -89,6 +97,23 @@ func (m *Metrics) countTriggers(name string, outcome model.Outcome, count int) {
 		}
 	}
 	counts.(*outcomeCounts)[outcome].Add(uint64(count))
+}
+
+func (m *Metrics) countRevision(header *model.TraceHeader) {
+	m.revisions[header.Status].Inc()
+	if header.Revision > 1 {
+		m.reopened.Inc()
+	}
+	if header.ConfirmedLoss {
+		m.confirmedLoss.Inc()
+	}
+}
+
+// countFinished ignores a trace whose last revision is partial, which only the end of a term leaves.
+func (m *Metrics) countFinished(status model.Status, gap model.Gap) {
+	if counter := m.finished[status][gap]; counter != nil {
+		counter.Inc()
+	}
 }
 
 // ListTriggerCounts returns the decisions since the node started, in no order.
@@ -122,9 +147,9 @@ func (m *Metrics) Collect(samples chan<- prometheus.Metric) {
 	}
 }
 
-func (m *Metrics) recordBacklog(shard string, load float64, backlog admission.Backlog, stats traversal.Stats) {
+func (m *Metrics) recordBacklog(shard string, load float64, backlog admission.Backlog, stats collect.Stats) {
 	m.load.WithLabelValues(shard).Set(load)
-	m.activeTraces.WithLabelValues(shard).Set(float64(stats.ActiveTraces + stats.ParkedTraces))
+	m.activeTraces.WithLabelValues(shard).Set(float64(stats.ActiveTraces))
 	m.parkedTraces.WithLabelValues(shard).Set(float64(stats.ParkedTraces))
 	m.hostLag.WithLabelValues(shard).Set(backlog.HostLag.Seconds())
 	m.backlogBytes.WithLabelValues(shard).Set(float64(backlog.Bytes))

@@ -53,14 +53,14 @@ func (p *proposer) correctClock(missed time.Duration, takeRecord func() []byte) 
 	p.prependRecord(takeRecord())
 }
 
-// prependRecord queues a coverage record before all other commands. It replaces the records in those.
+// prependRecord queues a record of the fleet before all other commands. It replaces the records in those.
 func (p *proposer) prependRecord(record []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, command := range p.queued {
-		command.Coverage = nil
+		command.FleetRecord = nil
 	}
-	p.queued = slices.Insert(p.queued, 0, &shard.Command{Coverage: record})
+	p.queued = slices.Insert(p.queued, 0, &shard.Command{FleetRecord: record})
 	p.wake.Notify()
 }
 

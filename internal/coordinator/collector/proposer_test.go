@@ -44,7 +44,7 @@ func TestEndOfATermAnswersEachWaitingTriggerOnce(t *testing.T) {
 	in.close()
 	in.removeBatch(committed)
 	committed.sendOutcome(wire.Paced, model.OutcomeAccepted)
-	in.reopen(model.TraceID{3}, "a")
+	in.renewKey(model.TraceID{3})
 
 	require.Equal(t, []int{1, 1, 0}, []int{len(proposed), len(unproposed), len(in.batches)})
 	require.Equal(t, model.OutcomeUnknown, <-proposed)
@@ -55,7 +55,7 @@ func TestEndOfATermAnswersEachWaitingTriggerOnce(t *testing.T) {
 func TestRecordOfAClockJumpPrecedesEveryCommandWithTheCorrectedTime(t *testing.T) {
 	in := newUnstartedIntake()
 	p := in.options.proposer
-	p.queueCommand(&shard.Command{Coverage: []byte("earlier")}, nil)
+	p.queueCommand(&shard.Command{FleetRecord: []byte("earlier")}, nil)
 	in.appendLocked(model.TraceID{1}, model.Trigger{Name: "slow"}, waiter{})
 	in.queueBatches()
 	taken := make(chan [][]byte)
@@ -68,7 +68,7 @@ func TestRecordOfAClockJumpPrecedesEveryCommandWithTheCorrectedTime(t *testing.T
 		var command shard.Command
 		require.NoError(t, command.Decode(entry))
 		require.GreaterOrEqual(t, command.Time, time.Hour)
-		records = append(records, string(command.Coverage))
+		records = append(records, string(command.FleetRecord))
 	}
 	require.Equal(t, []string{"jump", "", ""}, records)
 }

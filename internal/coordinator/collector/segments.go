@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
@@ -28,16 +29,15 @@ const (
 
 // openSegment is a segment from its first revision until its commit.
 type openSegment struct {
-	builder     segment.Builder
-	byteCount   int64
-	dataCount   int // Revisions with span data.
-	traceIDs    []model.TraceID
-	completions []shard.Completion
-	proposed    chan struct{}
+	builder   segment.Builder
+	byteCount int64
+	dataCount int // Revisions with span data.
+	traceIDs  []model.TraceID
+	proposed  chan struct{}
 }
 
-// segmentWriter packs revisions into segments, makes them durable concurrently and proposes them in order.
-// The traversal goroutine owns it.
+// segmentWriter packs revisions into segments, makes them durable concurrently and proposes them in order. Each command
+// may also have a collect.Commit, and one with no revision has only that. The event loop owns it.
 type segmentWriter struct {
 	options    *Options
 	inbox      *inbox
@@ -66,29 +66,33 @@ func newSegmentWriter(options *Options, inbox *inbox, goroutines *sync.WaitGroup
 
 func (w *segmentWriter) countBytes() int64 { return w.submittedBytes + int64(w.current.builder.Size()) }
 
-func (w *segmentWriter) addRevision(ctx context.Context, revision *model.Revision, triggerIndex uint64) {
+func (w *segmentWriter) addRevision(ctx context.Context, revision *model.Revision) {
 	id := revision.Header.TraceID
 	w.current.builder.Add(revision)
 	w.current.dataCount += min(len(revision.Data), 1)
 	w.current.traceIDs = append(w.current.traceIDs, id)
-	if revision.Header.Status != model.StatusCollecting {
-		w.current.completions = append(w.current.completions, shard.Completion{TraceID: id, TriggerIndex: triggerIndex})
-	}
 	if w.current.builder.Size() >= maxSegmentBytes {
-		w.submitSegment(ctx)
+		w.submitSegment(ctx, collect.Commit{})
 	}
 }
 
-func (w *segmentWriter) submitIfDue(ctx context.Context) {
-	if len(w.current.traceIDs) > 0 && len(w.submitted) < maxConcurrentWrites && w.limiter.Allow() {
-		w.submitSegment(ctx)
+func (w *segmentWriter) hasCapacity() bool { return len(w.submitted) < maxConcurrentWrites }
+
+// takeTurn reports whether the next command may be submitted. One with no revision does not delay the next segment.
+func (w *segmentWriter) takeTurn() bool {
+	if len(w.current.traceIDs) == 0 {
+		return w.limiter.Tokens() >= 1
 	}
+	return w.limiter.Allow()
 }
 
-func (w *segmentWriter) submitSegment(ctx context.Context) {
+func (w *segmentWriter) submitSegment(ctx context.Context, commit collect.Commit) {
 	interval := time.Duration(w.options.LeaderCount.Load()) * ticksPerSegment * w.options.Clock.GetTick()
 	w.limiter.SetLimit(rate.Every(min(max(interval, minSegmentInterval), maxSegmentInterval)))
-	w.sequence++
+	hasRevisions := len(w.current.traceIDs) > 0
+	if hasRevisions {
+		w.sequence++
+	}
 	submitted, sequence := w.current, w.sequence
 	proposed := make(chan struct{})
 	submitted.byteCount, submitted.proposed = int64(submitted.builder.Size()), proposed
@@ -99,11 +103,14 @@ func (w *segmentWriter) submitSegment(ctx context.Context) {
 		if mayWrite != nil && !wait.ForChannel(ctx, mayWrite) {
 			return
 		}
-		storeCommand, written := w.writeUntilDurable(ctx, sequence, submitted)
-		if !written || mayPropose != nil && !wait.ForChannel(ctx, mayPropose) {
+		command := &shard.Command{Completions: commit.Completions, Markers: commit.Markers, Coverage: commit.Coverage}
+		if hasRevisions {
+			command.StoreCommand = w.writeUntilDurable(ctx, sequence, submitted)
+		}
+		if ctx.Err() != nil || mayPropose != nil && !wait.ForChannel(ctx, mayPropose) {
 			return
 		}
-		w.options.proposer.queueCommand(&shard.Command{StoreCommand: storeCommand, Completions: submitted.completions}, func(uint64) {
+		w.options.proposer.queueCommand(command, func(uint64) {
 			w.inbox.addAction(func(loop *eventLoop) { loop.finishSegment(submitted) })
 		})
 		close(proposed)
@@ -119,14 +126,15 @@ func (w *segmentWriter) getProposedSignal(distance int) <-chan struct{} {
 	return w.submitted[len(w.submitted)-distance].proposed
 }
 
-func (w *segmentWriter) writeUntilDurable(ctx context.Context, sequence uint64, submitted *openSegment) ([]byte, bool) {
+// writeUntilDurable returns the command that commits the segment, or nil if ctx ends first.
+func (w *segmentWriter) writeUntilDurable(ctx context.Context, sequence uint64, submitted *openSegment) []byte {
 	for {
 		storeCommand, err := w.options.Store.Write(ctx, w.options.Term, sequence, &submitted.builder)
 		if err == nil {
-			return storeCommand, true
+			return storeCommand
 		}
 		if !wait.Sleep(ctx, retryInterval) {
-			return nil, false
+			return nil
 		}
 		w.errorLog.Do(func() { w.options.Logger.Warn("segment write failed; retrying", "sequence", sequence, "error", err) })
 	}
@@ -140,6 +148,6 @@ func (w *segmentWriter) removeCommitted(committed *openSegment) {
 
 func (w *segmentWriter) recycle(committed *openSegment) {
 	committed.builder.Reset()
-	committed.traceIDs, committed.completions, committed.dataCount = committed.traceIDs[:0], committed.completions[:0], 0
+	committed.traceIDs, committed.dataCount = committed.traceIDs[:0], 0
 	w.unused.Put(committed)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
 )
 
-func TestCoverageRecordIsTheFirstCommandOfATerm(t *testing.T) {
+func TestFleetRecordIsTheFirstCommandOfATerm(t *testing.T) {
 	logger, clock, current := slog.New(slog.DiscardHandler), new(pacing.Clock), settings.NewDefault()
 	options := Options{
 		ShardCount: 1, Term: 2, State: shard.NewState(nil), Hub: hub.New(nil, nil, clock, logger), Clock: clock, ShardEpoch: time.Now(),
@@ -33,6 +33,6 @@ func TestCoverageRecordIsTheFirstCommandOfATerm(t *testing.T) {
 	}, &goroutines)
 	goroutines.Wait()
 	require.Len(t, started.proposer.queued, 2)
-	require.NotEmpty(t, started.proposer.queued[0].Coverage)
+	require.NotEmpty(t, started.proposer.queued[0].FleetRecord)
 	require.Same(t, earlyCommand, started.proposer.queued[1])
 }

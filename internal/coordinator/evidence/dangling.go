@@ -172,7 +172,7 @@ func (s *gapSearch) recordChild(child *spanLink, parentIndex int) {
 		s.requestBalances[parent.id]++
 	}
 	if isEntry && part.Flags&unlinkedFlags != 0 && child.flags&linkHasCallID == 0 {
-		part.isIndirectCallee = true
+		s.trace.isBroadcast = true
 		// Any span may be the parent of unrecorded calls, whose counted callees must not stand for a recorded call.
 		if parent.flags&linkCall != 0 || part.Flags&manifest.HostUncounted != 0 {
 			s.addCredit(child, parentIndex)

@@ -3,7 +3,6 @@
 package evidence
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -15,33 +14,27 @@ type Trace struct {
 	// Parts only grows, so an index stays valid.
 	Parts     []Part
 	partIndex keyIndex
-	services  []partService
 	graph     callGraph
 	search    searchFields
 	structure Structure
 	// Chunks holds the spans that are not stored yet.
 	Chunks []Chunk
 
-	flags          manifest.TraceFlags
-	hostFlags      manifest.HostFlags // The union over all parts and times.
-	runningCount   int
-	hasMessage     bool
-	hasUncounted   bool
-	calleeServices []manifest.ServiceKey // As of the last call of GetFacts.
-	startedAt      time.Duration         // See manifest.Progress.RootStart.
+	flags        manifest.TraceFlags
+	hostFlags    manifest.HostFlags // The union over all parts and times.
+	runningCount int
+	hasMessage   bool
+	// isBroadcast says that a record shows that breadcrumbs alone do not prove the set of hosts.
+	isBroadcast bool
+	startedAt   time.Duration // See manifest.Progress.RootStart.
 	// SpanBytes estimates the uncompressed size of all accepted spans.
 	SpanBytes uint64
-}
-
-type partService struct {
-	partIndex int32
-	service   manifest.ServiceKey
 }
 
 // Reset removes all records.
 func (t *Trace) Reset() {
 	*t = Trace{
-		Parts: t.Parts[:0], partIndex: t.partIndex.reuseMemory(), services: t.services[:0], calleeServices: t.calleeServices[:0],
+		Parts: t.Parts[:0], partIndex: t.partIndex.reuseMemory(),
 		graph:     callGraph{edges: t.graph.edges[:0], index: t.graph.index.reuseMemory()},
 		search:    searchFields{terms: t.search.terms[:0], termIndex: t.search.termIndex.reuseMemory()},
 		structure: Structure{links: t.structure.links[:0], text: t.structure.text[:0]}, Chunks: t.Chunks[:0], startedAt: manifest.MaxTime,
@@ -84,19 +77,16 @@ func (t *Trace) needsStructure() bool {
 	return !isClosed && t.flags&manifest.TraceClosed == 0
 }
 
-// GetFacts sets the fields of facts that follow from the records, except HasGap. If the start of the root is
-// unknown, it only lowers Start, to the late window before the oldest record. CalleeServices is valid until Reset.
-func (t *Trace) GetFacts(facts *manifest.Facts, fleet Fleet) {
+// GetFacts sets Start and HasMessage. If the start of the root is unknown, it only lowers Start, to the late window before the oldest
+// record.
+func (t *Trace) GetFacts(facts *manifest.Facts) {
 	if recordedAt := t.getEarliestRecordTime(); t.IsStartKnown() {
 		t.startedAt = min(t.startedAt, recordedAt)
 		facts.Start = t.getStart()
 	} else {
 		facts.Start = min(facts.Start, recordedAt-model.LateWindow)
 	}
-	if t.graph.indirectCount+len(t.calleeServices) > 0 && !t.hasUncounted { // Otherwise the hosts of all services are candidates.
-		t.addCalleeServices(fleet)
-	}
-	facts.HasUncountedSpan, facts.HasMessage, facts.CalleeServices = t.hasUncounted, t.hasMessage, t.calleeServices
+	facts.HasMessage = t.hasMessage
 }
 
 // IsDatedEdgeRequest reports whether the trace has a root, and the start from GetFacts precedes the oldest record of every host
@@ -108,41 +98,6 @@ func (t *Trace) IsDatedEdgeRequest() bool {
 		}
 	}
 	return t.flags&manifest.TraceRootFound != 0 && !t.IsStartKnown()
-}
-
-func (t *Trace) addCalleeServices(fleet Fleet) {
-	markCallee := func(key model.HostKey) {
-		if index := t.FindPart(key); index >= 0 {
-			t.Parts[index].isIndirectCallee = true
-		}
-	}
-	for index := range t.graph.edges {
-		if edge := &t.graph.edges[index]; edge.isIndirect {
-			markCallee(edge.Visited)
-		}
-	}
-	for visit := range t.graph.repeatedVisits {
-		markCallee(visit.host)
-	}
-	addService := func(service manifest.ServiceKey) {
-		if !slices.Contains(t.calleeServices, service) {
-			t.calleeServices = append(t.calleeServices, service)
-		}
-	}
-	for _, listed := range t.services {
-		if t.Parts[listed.partIndex].isIndirectCallee {
-			addService(listed.service)
-		}
-	}
-	for index := range t.Parts {
-		if part := &t.Parts[index]; part.isIndirectCallee && !part.hasService { // No span says which service it was.
-			services := fleet.GetServices(part.Key)
-			t.hasUncounted = t.hasUncounted || len(services) == 0 // It may have been any service.
-			for _, service := range services {
-				addService(service)
-			}
-		}
-	}
 }
 
 // Describe sets the fields of stored and header that follow from the records. It sets Part.StoredIndex.
@@ -163,6 +118,7 @@ func (t *Trace) Describe(stored *manifest.Manifest, header *model.TraceHeader) {
 	if stored.Evidence = manifest.EvidenceExact; t.hostFlags&manifest.HostUncounted != 0 || len(stored.Hosts) == 0 {
 		stored.Evidence = manifest.EvidenceInferred
 	}
+	stored.Broadcast = t.isBroadcast || t.hasMessage || t.graph.indirectCount > 0 || t.hostFlags&manifest.HostUncounted != 0
 	progress.Flags, progress.SpanKibibytes = t.flags, uint32(t.SpanBytes>>10)
 	t.graph.describeCalls(progress)
 }
@@ -179,8 +135,7 @@ func (t *Trace) Restore(stored *manifest.Manifest, header *model.TraceHeader, sa
 	} else if t.IsStartKnown() {
 		t.startedAt = stored.Facts.Start
 	}
-	t.hasMessage, t.hasUncounted = stored.Facts.HasMessage, stored.Facts.HasUncountedSpan
-	t.calleeServices = append(t.calleeServices, stored.Facts.CalleeServices...)
+	t.hasMessage, t.isBroadcast = stored.Facts.HasMessage, stored.Broadcast
 	var spanCount uint32
 	for _, host := range stored.Hosts {
 		part := &t.Parts[t.AddPart(model.HashHostName(host.Name), host.Name)]
@@ -193,7 +148,7 @@ func (t *Trace) Restore(stored *manifest.Manifest, header *model.TraceHeader, sa
 	t.search.duplicateCount = spanCount - min(header.SpanCount, spanCount)
 	t.search.addInterval(header.StartUnixNano, header.EndUnixNano)
 	for kind, value := range header.Terms.All() {
-		if kind != model.TermTrigger && kind != model.TermUnreachable { // Each revision derives these again.
+		if kind != model.TermTrigger && kind != model.TermUnreachable { // Each revision derives the former again.
 			t.search.addTerm(kind, value)
 		}
 	}

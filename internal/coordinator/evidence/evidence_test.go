@@ -35,8 +35,7 @@ var (
 // fixture is a trace whose hosts each run a service with the host's name. It implements Fleet.
 type fixture struct {
 	*Trace
-	scanner  Scanner
-	absences map[string]model.Reason
+	scanner Scanner
 }
 
 func newFixture() *fixture {
@@ -45,12 +44,6 @@ func newFixture() *fixture {
 	f := &fixture{Trace: new(Trace), scanner: Scanner{Declarations: settings.NewMatcher(declared), BreadcrumbKey: clusterKey}}
 	f.Reset()
 	return f
-}
-
-func (*fixture) GetServices(model.HostKey) []manifest.ServiceKey { return nil }
-
-func (f *fixture) ExplainAbsence(host string, _ *manifest.Facts) model.Reason {
-	return f.absences[host]
 }
 
 func (f *fixture) getPartIndex(host string) int {
@@ -77,7 +70,7 @@ func (f *fixture) deliverReport(host string, report model.Report, spans ...*trac
 
 func (f *fixture) formatMissing() string {
 	var entries []string
-	for _, missing := range f.ListMissing(f.scanner.FindGaps(f.Trace), nil, new(manifest.Facts), f) {
+	for _, missing := range f.ListMissing(f.scanner.FindGaps(f.Trace)) {
 		entry := strings.TrimSpace(fmt.Sprint(missing.Host, " ", missing.Reason, " ", missing.Destination))
 		if missing.SpanID != [8]byte{} {
 			entry += fmt.Sprint(" span=", missing.SpanID[7])
@@ -94,7 +87,7 @@ func (f *fixture) formatMissing() string {
 func (f *fixture) storeAndRestore(t *testing.T) (stored manifest.Manifest, header model.TraceHeader) {
 	stored.Status = model.StatusCollecting
 	f.scanner.PrepareToStore(f.Trace)
-	f.GetFacts(&stored.Facts, f)
+	f.GetFacts(&stored.Facts)
 	f.Describe(&stored, &header)
 	stored, err := manifest.Decode(stored.Append(nil))
 	require.NoError(t, err)
@@ -183,22 +176,20 @@ func TestGapsOfUncountedSpans(t *testing.T) {
 func TestGapsOfACountedVisit(t *testing.T) {
 	for name, test := range map[string]struct {
 		report   model.Report
-		absences map[string]model.Reason
 		expected string
 	}{
-		"unsent call":        {model.Report{Calls: []model.Call{{ID: 1, Flags: model.CallNoCallee}}}, nil, ""},
-		"unknown callee":     {model.Report{Calls: []model.Call{{ID: 1, SpanID: [8]byte{7: 1}}}}, nil, "a call_unresolved span=1"},
-		"known callee":       {model.Report{Calls: []model.Call{{ID: 1, Callee: keyB}}}, nil, "b call_unresolved"},
-		"unreachable callee": {model.Report{Calls: []model.Call{{ID: 1, Callee: keyB}}}, map[string]model.Reason{"b": model.ReasonUnreachable}, "b unreachable"},
-		"absent call":        {model.Report{Visits: []model.Visit{{CallID: 1, Caller: keyB}}}, nil, "b spans_dropped"},
-		"open visit":         {model.Report{Visits: []model.Visit{{Flags: model.VisitContinuation | model.VisitOpen}}}, nil, "a still_running"},
-		"dropped breadcrumb": {model.Report{Flags: model.ReportRecordsDropped}, nil, "a spans_dropped"},
-		"dropped span":       {model.Report{Flags: model.ReportSpansDropped}, nil, "a spans_dropped confirmed"},
-		"overwritten span":   {model.Report{SeenSpanCount: 1, EvictedSpanCount: 1}, nil, "a evicted confirmed"},
+		"unsent call":        {model.Report{Calls: []model.Call{{ID: 1, Flags: model.CallNoCallee}}}, ""},
+		"unknown callee":     {model.Report{Calls: []model.Call{{ID: 1, SpanID: [8]byte{7: 1}}}}, "a call_unresolved span=1"},
+		"known callee":       {model.Report{Calls: []model.Call{{ID: 1, Callee: keyB}}}, "b call_unresolved"},
+		"absent call":        {model.Report{Visits: []model.Visit{{CallID: 1, Caller: keyB}}}, "b spans_dropped"},
+		"open visit":         {model.Report{Visits: []model.Visit{{Flags: model.VisitContinuation | model.VisitOpen}}}, "a still_running"},
+		"dropped breadcrumb": {model.Report{Flags: model.ReportRecordsDropped}, "a spans_dropped"},
+		"dropped span":       {model.Report{Flags: model.ReportSpansDropped}, "a spans_dropped confirmed"},
+		"overwritten span":   {model.Report{SeenSpanCount: 1, EvictedSpanCount: 1}, "a evicted confirmed"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
-			f.absences, test.report.Visits = test.absences, append(test.report.Visits, rootVisits...)
+			test.report.Visits = append(test.report.Visits, rootVisits...)
 			f.getPartIndex("b")
 			f.deliverReport("a", test.report, newSpan(1, 0, kindServer))
 			require.Equal(t, test.expected, f.formatMissing())
@@ -230,9 +221,7 @@ func TestRestoredTraceContinuesFromItsOpenCalls(t *testing.T) {
 	require.True(t, f.deliverReport("a", caller, newSpan(4, 1, kindInternal)))
 	require.Empty(t, f.formatMissing())
 	stored, header := f.storeAndRestore(t)
-	require.Equal(t, manifest.Facts{
-		Start: reportTime - time.Second, CalleeServices: []manifest.ServiceKey{manifest.HashService([]byte("b")), manifest.HashService([]byte("c"))},
-	}, stored.Facts)
+	require.Equal(t, manifest.Facts{Start: reportTime - time.Second}, stored.Facts)
 	require.Equal(t, manifest.EvidenceExact, stored.Evidence)
 	require.EqualValues(t, 4, header.SpanCount)
 }
@@ -264,7 +253,7 @@ func TestCountedSpansAreScannedOnlyIfAGapRemainsWithoutThem(t *testing.T) {
 			f.deliverReport("a", model.Report{Visits: rootVisits, Calls: test.calls}, newSpan(1, 0, kindServer), newHTTPCall("ledger", ""))
 			f.deliverReport(test.callee, model.Report{Flags: model.ReportHintSpans}, test.entry)
 			require.Equal(t, test.expected, f.formatMissing())
-			require.Equal(t, test.expectedLinkCount, f.CountLinks())
+			require.Len(t, f.structure.links, test.expectedLinkCount)
 			_, header := f.storeAndRestore(t)
 			require.EqualValues(t, 3, header.SpanCount)
 		})
@@ -381,17 +370,6 @@ func TestEvictedSpanIsNoConfirmedLossIfAnExporterMayHaveRepeatedIt(t *testing.T)
 		f.deliverReport("a", model.Report{Flags: flags, Visits: rootVisits, SeenSpanCount: 1, EvictedSpanCount: 1}, newSpan(1, 0, kindServer))
 		require.Equal(t, expected, f.formatMissing())
 	}
-}
-
-func TestIndirectCalleeWithAnUnknownServiceMakesEveryServiceACandidate(t *testing.T) {
-	f := newFixture()
-	f.getPartIndex("a")
-	f.deliverReport("b", model.Report{Visits: []model.Visit{{CallID: 1, Caller: keyA}}}, newSpan(2, 1, kindServer))
-	stored, _ := f.storeAndRestore(t)
-	require.Zero(t, stored.Facts.GetCandidateRoles()&model.RoleService)
-	f.deliverReport("a", model.Report{Visits: rootVisits, Calls: []model.Call{{ID: 1}}}, newSpan(1, 0, kindServer))
-	f.GetFacts(&stored.Facts, f)
-	require.NotZero(t, stored.Facts.GetCandidateRoles()&model.RoleService)
 }
 
 func TestOneCalleeResolvesOnlyOneCallOfASpan(t *testing.T) {

@@ -1,21 +1,12 @@
 package evidence
 
 import (
-	"fmt"
-
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // maxSpansPerEntry bounds the dangling spans that are listed for one host and reason.
 const maxSpansPerEntry = 16
-
-// Fleet describes the hosts of a trace.
-type Fleet interface {
-	GetServices(host model.HostKey) []manifest.ServiceKey
-	// ExplainAbsence returns why a host may lack a record of a trace, or the empty reason.
-	ExplainAbsence(host string, facts *manifest.Facts) model.Reason
-}
 
 // GapKind says what is absent.
 type GapKind uint8
@@ -42,19 +33,13 @@ type Gap struct {
 // IsHostKnown reports whether the absent record belongs to the host of PartIndex.
 func (g Gap) IsHostKnown() bool { return g.Kind <= GapCall }
 
-// Explain returns why the absent record is not expected to arrive, or the empty reason. It is empty if the record's host
-// is unknown.
-func (t *Trace) Explain(gap Gap, facts *manifest.Facts, fleet Fleet) model.Reason {
-	if !gap.IsHostKnown() {
-		return ""
+// isExplained reports whether a loss that the gap's host has reported accounts for the absent record.
+func (t *Trace) isExplained(gap Gap) bool {
+	flags := t.Parts[gap.PartIndex].Flags
+	if gap.Kind == GapVisitEnd {
+		return flags&manifest.HostRecordsDropped != 0
 	}
-	part := &t.Parts[gap.PartIndex]
-	for _, loss := range hostLosses {
-		if part.Flags&loss.flag != 0 && (gap.Kind != GapVisitEnd || loss.flag == manifest.HostRecordsDropped) {
-			return loss.reason
-		}
-	}
-	return fleet.ExplainAbsence(part.Name, facts)
+	return gap.IsHostKnown() && flags&lossFlags != 0
 }
 
 const lossFlags = manifest.HostRecordsDropped | manifest.HostPinCapacity | manifest.HostSizeLimit | manifest.HostHistoryExpired | manifest.HostBufferLost
@@ -62,13 +47,13 @@ const lossFlags = manifest.HostRecordsDropped | manifest.HostPinCapacity | manif
 var hostLosses = [...]struct {
 	flag   manifest.HostFlags
 	reason model.Reason
-	detail string
+	cause  manifest.Cause
 }{
-	{manifest.HostBufferLost, model.ReasonBufferLost, "the agent lost its buffer before the spans were stored"},
-	{manifest.HostHistoryExpired, model.ReasonHistoryExpired, "a part of the trace left the buffer before it was stored"},
-	{manifest.HostRecordsDropped, model.ReasonSpansDropped, "records of this trace did not reach the buffer"},
-	{manifest.HostPinCapacity, model.ReasonPinCapacity, "the pin arena and the spill directory were full"},
-	{manifest.HostSizeLimit, model.ReasonSizeLimit, "the trace passed the size cap"},
+	{manifest.HostBufferLost, model.ReasonBufferLost, manifest.CauseBufferLost},
+	{manifest.HostHistoryExpired, model.ReasonHistoryExpired, manifest.CauseOverwritten},
+	{manifest.HostRecordsDropped, model.ReasonSpansDropped, manifest.CauseRecordsDropped},
+	{manifest.HostPinCapacity, model.ReasonPinCapacity, manifest.CausePinCapacity},
+	{manifest.HostSizeLimit, model.ReasonSizeLimit, manifest.CauseSizeLimit},
 }
 
 // HasSpans reports whether some host has delivered a span.
@@ -91,50 +76,44 @@ func (t *Trace) HasLoss() bool {
 	return false
 }
 
-// ListMissing describes the reported losses, gaps, and the parts at awaitedIndexes, whose hosts have not delivered
-// their records.
-func (t *Trace) ListMissing(gaps []Gap, awaitedIndexes []int, facts *manifest.Facts, fleet Fleet) []manifest.Missing {
-	list := missingList{entries: map[missingKey]listedEntry{}}
+// ListMissing describes the reported losses and the gaps that those do not explain.
+func (t *Trace) ListMissing(gaps []Gap) []manifest.Missing {
+	var list missingList
 	for index := range t.Parts {
 		list.addLosses(&t.Parts[index])
 	}
-	for _, index := range awaitedIndexes {
-		part := &t.Parts[index]
-		list.add(manifest.Missing{
-			Host: part.Name, Reason: model.ReasonUnreachable, Confirmed: part.Flags&manifest.HostUndelivered != 0 && !part.mayRepeatSpans(),
-			Detail: "no answer before the timeout",
-		})
-	}
 	for _, gap := range gaps {
-		list.add(t.describeGap(gap, t.Explain(gap, facts, fleet)))
+		if !t.isExplained(gap) {
+			list.add(t.describeGap(gap))
+		}
 	}
 	return list.missing
 }
 
-var gapDescriptions = [...]struct {
-	reason model.Reason
-	detail string
-}{
-	GapVisitEnd: {model.ReasonStillRunning, "a visit has no end record"},
-	GapVisit:    {model.ReasonCallUnresolved, "the host has no record of a call that was sent to it"},
-	GapCall:     {model.ReasonSpansDropped, "the host has no record of a call that it sent"},
-	GapCallee:   {model.ReasonCallUnresolved, "no host recorded the callee; if it is not traced, add the destination to external_destinations"},
-	GapParent:   {model.ReasonParentNotFound, "no host holds the span's parent; if the caller is not traced, add the service to edge_services"},
-	GapRoot:     {model.ReasonParentNotFound, "no host holds the root"},
+// HasUndeliveredSpan reports whether the host has counted a span that no revision holds.
+func (p *Part) HasUndeliveredSpan() bool {
+	return p.Flags&manifest.HostUndelivered != 0 && !p.mayRepeatSpans()
 }
 
-func (t *Trace) describeGap(gap Gap, explanation model.Reason) manifest.Missing {
-	part, description := &t.Parts[gap.PartIndex], gapDescriptions[gap.Kind]
-	missing := manifest.Missing{Host: part.Name, Reason: description.reason, Detail: description.detail}
-	if explanation != "" {
-		// A call does not prove that its callee has ended a span. A visit proves the call, but the caller's span may still be running.
-		missing.Reason = explanation
-		return missing
+var gapCauses = [...]manifest.Cause{
+	GapVisitEnd: manifest.CauseVisitEndAbsent,
+	GapVisit:    manifest.CauseVisitAbsent,
+	GapCall:     manifest.CauseCallAbsent,
+	GapCallee:   manifest.CauseCalleeAbsent,
+	GapParent:   manifest.CauseParentAbsent,
+	GapRoot:     manifest.CauseRootAbsent,
+}
+
+// describeGap confirms no loss. A call does not prove that its callee has ended a span. A visit proves the call, but the caller's
+// span may still be running.
+func (t *Trace) describeGap(gap Gap) manifest.Missing {
+	cause := gapCauses[gap.Kind]
+	if gap.isLocal {
+		cause = manifest.CauseLocalParentAbsent
 	}
-	if missing.SpanID, missing.Destination = encodeSpanID(gap.spanID), string(gap.text); gap.isLocal {
-		missing.Detail = "the span's parent in the same process has not ended, or was not exported"
+	return manifest.Missing{
+		Host: t.Parts[gap.PartIndex].Name, Reason: cause.GetDefaultReason(), Cause: cause, SpanID: encodeSpanID(gap.spanID), Destination: string(gap.text),
 	}
-	return missing
 }
 
 // missingList has one entry for each host and reason, or one for each of their first dangling spans.
@@ -157,18 +136,23 @@ func (l *missingList) add(missing manifest.Missing) {
 		l.missing[entry.lastIndex].Confirmed = l.missing[entry.lastIndex].Confirmed || missing.Confirmed
 		return
 	}
+	if l.entries == nil {
+		l.entries = map[missingKey]listedEntry{}
+	}
 	l.entries[key], l.missing = listedEntry{len(l.missing), entry.count + 1}, append(l.missing, missing)
 }
 
 func (l *missingList) addLosses(part *Part) {
 	if part.EvictedSpanCount > 0 {
-		detail := fmt.Sprintf("%d of %d spans overwritten", part.EvictedSpanCount, part.EvictedSpanCount+part.SpanCount)
-		l.add(manifest.Missing{Host: part.Name, Reason: model.ReasonEvicted, Confirmed: !part.mayRepeatSpans(), Detail: detail})
+		l.add(manifest.Missing{
+			Host: part.Name, Reason: model.ReasonEvicted, Cause: manifest.CauseEvicted, Confirmed: !part.mayRepeatSpans(),
+			LostSpanCount: part.EvictedSpanCount, TotalSpanCount: part.EvictedSpanCount + part.SpanCount,
+		})
 	}
 	for _, loss := range hostLosses {
 		if part.Flags&loss.flag != 0 {
 			isConfirmed := part.Flags&manifest.HostSpansLost != 0 || loss.flag&(manifest.HostPinCapacity|manifest.HostSizeLimit) != 0
-			l.add(manifest.Missing{Host: part.Name, Reason: loss.reason, Confirmed: isConfirmed, Detail: loss.detail})
+			l.add(manifest.Missing{Host: part.Name, Reason: loss.reason, Confirmed: isConfirmed, Cause: loss.cause})
 		}
 	}
 }

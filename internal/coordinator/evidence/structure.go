@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -43,8 +44,13 @@ func (t *Trace) SaveStructure() *Structure {
 	return saved
 }
 
-// CountLinks returns the count of scanned spans.
-func (t *Trace) CountLinks() int { return len(t.structure.links) }
+// CountBytes returns the memory of a result of SaveStructure.
+func (s *Structure) CountBytes() int {
+	if s == nil {
+		return 0
+	}
+	return len(s.links)*int(unsafe.Sizeof(spanLink{})) + len(s.text)
+}
 
 // NeedsStoredSpans reports whether FindGaps requires ResetStructure, and ScanBlocks for all stored spans.
 func (t *Trace) NeedsStoredSpans() bool { return t.structure.isPartial && t.needsStructure() }

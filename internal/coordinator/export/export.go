@@ -23,6 +23,8 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
@@ -56,8 +58,11 @@ type Source interface {
 	IsDeleted(id model.TraceID) bool
 	GetExportPosition() int64
 	CommitExportPosition(ctx context.Context, position int64) error
-	ReadFinished(ctx context.Context, position int64, visit func(store.FinishedTrace) error) (int64, error)
-	LookupLazily(ctx context.Context, id model.TraceID) ([]model.Revision, error)
+	GetCoverage() *coverage.Log
+	ListFinished(ctx context.Context, position int64) ([]model.TraceID, catalog.Extent, error)
+	ReadFinished(ctx context.Context, ids []model.TraceID, positions catalog.Extent, version time.Duration, visit func(store.FinishedTrace) error) error
+	ReadStatus(ctx context.Context, id model.TraceID, endPosition int64) (*model.Revision, status.State, error)
+	LookupSettled(ctx context.Context, id model.TraceID) ([]model.Revision, error)
 	ListRefusals() catalog.Refusals
 	ChangeRefusals(ctx context.Context, change catalog.RefusalChange) error
 }

@@ -1,15 +1,18 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
@@ -19,7 +22,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/block"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/testutil"
@@ -34,6 +39,7 @@ type testSource struct {
 
 	deleted  sync.Map
 	position atomic.Int64
+	coverage atomic.Pointer[coverage.Log]
 	refusals atomic.Pointer[catalog.Refusals]
 }
 
@@ -82,17 +88,33 @@ func (s *testSource) CommitExportPosition(_ context.Context, position int64) err
 	return nil
 }
 
-func (s *testSource) ReadFinished(_ context.Context, position int64, visit func(store.FinishedTrace) error) (int64, error) {
+func (s *testSource) GetCoverage() *coverage.Log { return cmp.Or(s.coverage.Load(), new(coverage.Log)) }
+
+func (s *testSource) ListFinished(_ context.Context, position int64) ([]model.TraceID, catalog.Extent, error) {
 	if position == int64(len(s.finished)) {
-		return position, nil
+		return nil, catalog.Extent{Start: position, End: position}, nil
 	}
-	revisions := s.finished[position]
-	exportedCount := len(cutAtLastFinished(revisions[:len(revisions)-1]))
-	return position + 1, visit(store.FinishedTrace{Revisions: revisions, ExportedCount: exportedCount, EndPosition: position + 1})
+	return []model.TraceID{s.finished[position][0].Header.TraceID}, catalog.Extent{Start: position, End: position + 1}, nil
 }
 
-func (s *testSource) LookupLazily(_ context.Context, id model.TraceID) ([]model.Revision, error) {
-	return s.histories[id], nil
+func (s *testSource) ReadFinished(_ context.Context, _ []model.TraceID, positions catalog.Extent, version time.Duration, visit func(store.FinishedTrace) error) error {
+	revisions := slices.Clone(s.finished[positions.Start])
+	isFinal := status.JudgeSettled(&revisions[len(revisions)-1], status.State{Log: s.GetCoverage()}.Before(version))
+	exportedCount := len(cutAtLastFinished(revisions[:len(revisions)-1]))
+	return visit(store.FinishedTrace{Revisions: revisions, ExportedCount: exportedCount, EndPosition: positions.End, IsUnsettled: !isFinal})
+}
+
+func (s *testSource) ReadStatus(_ context.Context, _ model.TraceID, endPosition int64) (*model.Revision, status.State, error) {
+	revisions := s.finished[endPosition-1]
+	return new(revisions[len(revisions)-1]), status.State{Log: s.GetCoverage()}, nil
+}
+
+func (s *testSource) LookupSettled(_ context.Context, id model.TraceID) ([]model.Revision, error) {
+	revisions := slices.Clone(s.histories[id])
+	if len(revisions) > 0 {
+		status.JudgeSettled(&revisions[len(revisions)-1], status.State{Log: s.GetCoverage()})
+	}
+	return revisions, nil
 }
 
 func (s *testSource) ListRefusals() catalog.Refusals {

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
@@ -75,16 +74,9 @@ func (s *shardExport) runPipeline(ctx context.Context) error {
 }
 
 func (p *pipeline) readSegments(ctx context.Context) error {
-	position := p.source.GetExportPosition()
-	encoder := traceEncoder{exporter: p.Exporter, submit: func(r request) error { return p.startRequest(ctx, r, position) }}
-	addTrace := func(trace store.FinishedTrace) error {
-		revisions := cutAtLastFinished(trace.Revisions)
-		if len(revisions) <= trace.ExportedCount {
-			return nil
-		}
-		return encoder.addTrace(ctx, revisions, trace.ListExportedRevisions(), trace.EndPosition)
-	}
-	for flushedPosition := position; ctx.Err() == nil; {
+	reader := newLogReader(p.source)
+	reader.encoder = traceEncoder{exporter: p.Exporter, submit: func(r request) error { return p.startRequest(ctx, r, reader.getCheckpoint()) }}
+	for isFlushed := true; ctx.Err() == nil; {
 		if len(p.checkpoints) >= maxUncommittedCount { // A full list of refusals can last, so wait without a read slot.
 			wait.Sleep(ctx, pollInterval)
 			continue
@@ -93,23 +85,22 @@ func (p *pipeline) readSegments(ctx context.Context) error {
 			return err
 		}
 		p.hasReadSlot = true
-		next, err := p.source.ReadFinished(ctx, position, addTrace)
+		hasAdvanced, err := reader.readNext(ctx)
 		p.hasReadSlot = false
 		p.readSlots.Release(1)
-		if err == nil {
+		if isFlushed = isFlushed && !hasAdvanced; err == nil {
 			p.readStall.Store(nil)
 		}
-		if err == nil && next != position {
-			position = next
+		if err == nil && hasAdvanced {
 			continue
 		}
-		// At the end of the log or after a failure, send what whole segments added. A failed segment is read again.
-		if position != flushedPosition {
-			if err := encoder.flushRequest(); err != nil {
+		// At the end of the log or after a failure, send what whole steps added. A failed step is repeated.
+		if !isFlushed {
+			if err := reader.encoder.flushRequest(); err != nil {
 				return err
 			}
 		}
-		if encoder.pending, flushedPosition = (request{}), position; err != nil && ctx.Err() == nil {
+		if reader.encoder.pending, isFlushed = (request{}), true; err != nil && ctx.Err() == nil {
 			p.readStall.recordFailure(err)
 			p.logFailure("reading traces for export failed and will be repeated", err)
 			wait.Sleep(ctx, readRetryDelay)

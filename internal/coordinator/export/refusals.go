@@ -126,7 +126,7 @@ func (s *shardExport) resendTrace(ctx context.Context, refusal catalog.Refusal) 
 	if ctx.Err() != nil || !slices.Contains(s.source.ListRefusals(), refusal) {
 		return ctx.Err()
 	}
-	stored, err := s.source.LookupLazily(ctx, refusal.TraceID)
+	stored, err := s.source.LookupSettled(ctx, refusal.TraceID)
 	if err != nil {
 		return err
 	}

@@ -5,31 +5,17 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
 )
 
 // The shard time lacks an outage until the first host that has outlived it answers. A trigger or a record that precedes that
 // answer ends a period on the old clock, which may be before the request began. The leader may fail before or after the answer.
 
-// ClockJump says that Missed was added to the shard time when that was At. The shard time had lacked it since From.
-type ClockJump struct {
-	From   time.Duration `json:"from"`
-	At     time.Duration `json:"at"`
-	Missed time.Duration `json:"missed"`
-}
-
-// Apply converts a time to the clock after the jump.
-func (jump ClockJump) Apply(at time.Duration) time.Duration {
-	if at < jump.From || at > jump.At {
-		return at
-	}
-	return at + jump.Missed
-}
-
 // clockRecord is the part of a record from which a new leader corrects the times of earlier terms.
 type clockRecord struct {
 	// UncorrectedSince is the start of the oldest term since which no host has corrected the shard time, or nil.
-	UncorrectedSince *time.Duration `json:"uncorrected_since,omitempty"`
-	ClockJumps       []ClockJump    `json:"clock_jumps,omitempty"` // Those of the late window.
+	UncorrectedSince *time.Duration       `json:"uncorrected_since,omitempty"`
+	ClockJumps       []coverage.ClockJump `json:"clock_jumps,omitempty"` // Those of the late window.
 }
 
 // startClockRecord makes a record due, which must precede the triggers of the term in the log. A new shard has had no outage.
@@ -43,16 +29,16 @@ func (t *Tracker) startClockRecord(now time.Duration, inherited clockRecord) {
 
 func (t *Tracker) getClockRecord(now time.Duration) clockRecord {
 	clock := &t.history.clock
-	clock.ClockJumps = slices.DeleteFunc(clock.ClockJumps, func(jump ClockJump) bool { return now-jump.At-jump.Missed > model.LateWindow })
+	clock.ClockJumps = slices.DeleteFunc(clock.ClockJumps, func(jump coverage.ClockJump) bool { return now-jump.At-jump.Missed > model.LateWindow })
 	if t.IsClockCorrected() {
 		return clockRecord{ClockJumps: clock.ClockJumps}
 	}
 	return *clock
 }
 
-func (t *Tracker) addClockJump(now, missed time.Duration) ClockJump {
+func (t *Tracker) addClockJump(now, missed time.Duration) coverage.ClockJump {
 	h := &t.history
-	jump := ClockJump{h.termStart, now - missed, missed}
+	jump := coverage.ClockJump{From: h.termStart, At: now - missed, Missed: missed}
 	if h.clock.UncorrectedSince != nil {
 		jump.From = *h.clock.UncorrectedSince
 	}

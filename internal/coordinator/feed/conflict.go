@@ -29,6 +29,7 @@ func (t *Tracker) detectConflict(now time.Duration, host *Host, incarnation uint
 		h.conflicts = slices.DeleteFunc(h.conflicts, func(conflict nameConflict) bool { return conflict.Host == host.Name })
 		h.conflicts = append(h.conflicts[max(len(h.conflicts)+1-maxRecordedHosts, 0):], nameConflict{host.Name, now + conflictTimeout})
 		t.discardExceptions()
+		t.journal.addLoss(manifest.Exception{Host: host.Name, Reason: model.ReasonBufferLost, Proof: t.getProof(host), To: now + conflictTimeout})
 	}
 	host.replacedIncarnations = append(host.replacedIncarnations[max(len(host.replacedIncarnations)+1-maxReplacedCount, 0):], host.incarnation)
 }
@@ -36,9 +37,7 @@ func (t *Tracker) detectConflict(now time.Duration, host *Host, incarnation uint
 func (h *history) appendConflicts(dst []manifest.Exception, since time.Duration) []manifest.Exception {
 	for _, conflict := range h.conflicts {
 		if conflict.Until >= since {
-			dst = append(dst, manifest.Exception{
-				Host: conflict.Host, Reason: model.ReasonBufferLost, Roles: model.RoleUnlinked, From: never, To: conflict.Until, AcknowledgedAt: manifest.MaxTime,
-			})
+			dst = append(dst, manifest.NewLoss(conflict.Host, model.ReasonBufferLost, never, conflict.Until))
 		}
 	}
 	return dst

@@ -12,8 +12,8 @@ import (
 // maxGatewaySilence is the time with no ack after which a gateway counts as lost. One that only lags is always awaited.
 const maxGatewaySilence = time.Second
 
-// maxResyncWait is how long after an election or the loss of a gateway an acceptance waits for hosts to be synced, and how long
-// it waits for a host that answers nothing. It covers an agent that has lost all three of its coordinators and dials another.
+// maxResyncWait is how long after an election or the loss of a gateway an acceptance waits for hosts to be synced.
+// It covers an agent that has lost all three of its coordinators and dials another.
 const maxResyncWait = 5 * time.Second
 
 // gateway is the leader's view of a gateway through which some host has its session.
@@ -37,13 +37,13 @@ func (t *Tracker) OpenSession(now time.Duration, host *Host, incarnation, gatewa
 		g = &gateway{id: gatewayID, cursor: newCursor(0, manifest.MaxTime), settledAt: t.sentAt, hosts: map[uint64]*Host{}}
 		t.gateways = append(t.gateways, g)
 	}
-	host.session, g.hosts[connectionID] = session{gateway: g, connectionID: connectionID}, host
+	host.session, g.hosts[connectionID] = session{gateway: g, connectionID: connectionID, startedAt: max(t.sentAt, t.history.termStart) - t.summary.inputDelay}, host
 	host.SessionCount++
 	if host.incarnation != 0 && host.incarnation != incarnation { // The pins of its matches are lost with the buffer.
 		t.detectConflict(now, host, incarnation)
 		host.replacedAt, host.previousAcknowledgedAt = now, max(host.previousAcknowledgedAt, host.acknowledgedAt)
-		t.ReturnCount++
-		host.position, host.acknowledgedAt, host.drainedUntil, host.hasMinBufferStart = t.firstPosition, never, never, false
+		host.floor = t.getProof(host)
+		host.acknowledgedAt, host.drainedUntil, host.hasMinBufferStart = never, never, false
 		t.markChanged(host)
 		t.refreshSummary(now, t.summary.inputDelay)
 	}
@@ -76,6 +76,7 @@ func (t *Tracker) findGateway(id uint64) *gateway {
 // stopFollowing gives the host its own cursor.
 func (t *Tracker) stopFollowing(host *Host) {
 	if g := host.gateway; host.isFollowing {
+		host.floor = t.getProof(host)
 		host.advance(g.acknowledgedAt, g.position, g.acknowledgedAt-g.drainedUntil, manifest.MaxTime)
 		host.isFollowing, host.dueSince = false, g.dueSince
 		g.followerCount, g.candidates = g.followerCount-1, append(g.candidates, host)
@@ -142,7 +143,7 @@ func (t *Tracker) GetSettledTime() time.Duration {
 // IsResyncing reports whether acceptances wait for hosts that have lost their leader or gateway. See maxResyncWait.
 func (t *Tracker) IsResyncing() bool {
 	return slices.ContainsFunc(t.individuals, func(host *Host) bool {
-		return host.isAwaited && host.lag <= maxResyncWait &&
+		return host.isAwaited && host.lag <= maxResyncWait && !host.wasSilent &&
 			(!host.isSynced && t.summary.refreshedAt < t.resyncEndsAt || host.gateway != nil && t.isSilent(host.gateway))
 	})
 }

@@ -12,10 +12,10 @@ const (
 	maxWholeNameBytes    = 250
 )
 
-// mayHaveEdgeService reports whether the host's buffer may have had a span of an edge service. Only a host that answers has
-// announced all its services.
+// mayHaveEdgeService reports whether the host's buffer may have had a span of an edge service. Only a host that answers, or has
+// drained, has announced all its services.
 func (h *Host) mayHaveEdgeService(declarations *settings.Matcher) bool {
-	return !h.IsAnswering() || len(h.ServiceNames) == 0 || len(h.ServiceNames) >= maxAnnouncedServices ||
+	return !h.IsAnswering() && !h.isRetired() || len(h.ServiceNames) == 0 || len(h.ServiceNames) >= maxAnnouncedServices ||
 		slices.ContainsFunc(h.ServiceNames, func(name string) bool {
 			return len(name) > maxWholeNameBytes || declarations.IsEdgeService([]byte(name))
 		})

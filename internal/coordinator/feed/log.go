@@ -28,6 +28,8 @@ type Log struct {
 	expiredAt time.Duration
 	// shortenedUntil follows the time of each entry that was discarded within the late window, or zero.
 	shortenedUntil time.Duration
+	// lastDiscarded is the latest entry that the log no longer has.
+	lastDiscarded logEntry
 }
 
 // logEntry is one Raft entry with triggers.
@@ -60,6 +62,9 @@ func (l *Log) Append(position uint64, now time.Duration, keys model.FeedKeys) {
 		l.shortenedUntil = l.entries[expiredCount].time
 	}
 	start, end := l.findReservedLocked(now, maxReservedKeys)
+	if index := expiredCount - 1; index >= 0 && (index < start || index >= end) && l.entries[index].position > l.lastDiscarded.position {
+		l.lastDiscarded = l.entries[index]
+	}
 	kept := new(Log)
 	kept.copyEntries(l, min(start, expiredCount), min(end, expiredCount))
 	kept.copyEntries(l, expiredCount, len(l.entries))
@@ -86,6 +91,12 @@ func (l *Log) GetPosition() uint64 {
 	return l.entries[len(l.entries)-1].position
 }
 
+func (l *Log) getLastDiscarded() logEntry {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastDiscarded
+}
+
 // getKeys returns the keys after position from, up to position to or until there are maxKeyCount, and the position that it
 // reached. The caller must not modify them.
 func (l *Log) getKeys(from, to uint64, maxKeyCount int) (keys model.FeedKeys, position uint64) {
@@ -110,11 +121,11 @@ func (l *Log) AppendSnapshot(dst []byte) []byte {
 		dst = codec.AppendDuration(binary.AppendUvarint(dst, entry.position), entry.time)
 		dst = codec.AppendBytes(dst, l.keys[l.getOffsetLocked(index):entry.endOffset])
 	}
-	return dst
+	return codec.AppendDuration(binary.AppendUvarint(dst, l.lastDiscarded.position), l.lastDiscarded.time)
 }
 
-// ReadLog reads what AppendSnapshot wrote.
-func ReadLog(reader *codec.Reader) *Log {
+// ReadLog reads what AppendSnapshot wrote. The snapshots of earlier releases end before the last discarded entry.
+func ReadLog(reader *codec.Reader, hasLastDiscarded bool) *Log {
 	log := new(Log)
 	for range reader.ReadCount(3) {
 		position, now, keys := reader.ReadUvarint(), reader.ReadDuration(), model.FeedKeys(reader.ReadBytes())
@@ -123,6 +134,11 @@ func ReadLog(reader *codec.Reader) *Log {
 			break
 		}
 		log.Append(position, now, keys)
+	}
+	if hasLastDiscarded {
+		if discarded := (logEntry{position: reader.ReadUvarint(), time: reader.ReadDuration()}); discarded.position > log.lastDiscarded.position {
+			log.lastDiscarded = discarded
+		}
 	}
 	return log
 }

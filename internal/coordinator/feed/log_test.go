@@ -42,7 +42,7 @@ func TestLogKeepsTheLateWindow(t *testing.T) {
 	const duration = 15 * time.Minute
 	for keysPerSecond, expectedWindow := range map[int]time.Duration{100: model.LateWindow, 10_000: minLateWindow} {
 		reader := codec.NewReader(buildLog(duration, keysPerSecond).AppendSnapshot(nil))
-		log := ReadLog(&reader)
+		log := ReadLog(&reader, true)
 		require.NoError(t, reader.Finish())
 		getKeyOfAge := func(age time.Duration) model.FeedKey { return getKey(int((duration - age).Seconds()) * keysPerSecond) }
 		require.True(t, containsKey(log, getKeyOfAge(time.Second)))

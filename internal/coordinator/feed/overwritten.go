@@ -33,6 +33,24 @@ func (t *Tracker) RecordOverwritten(hash uint64, host *Host) {
 	}
 }
 
+// recordOverwrites also logs those of traces that may have a revision without them: the host has answered late, or has only now
+// been sent the key again.
+func (t *Tracker) recordOverwrites(host *Host, ack *model.FeedAck) {
+	if len(ack.Overwritten) == 0 {
+		return
+	}
+	proof := t.getProof(host)
+	isLate := ack.IsReplay || proof.AcknowledgedAt < t.journal.written.AcknowledgedAt
+	var hashes []uint64
+	for _, overwritten := range ack.Overwritten {
+		t.RecordOverwritten(overwritten.Hash, host)
+		if isLate || t.mayHaveMissed(host, overwritten) {
+			hashes = append(hashes, overwritten.Hash)
+		}
+	}
+	t.journal.addOverwrites(host.Name, t.summary.refreshedAt-model.LateWindow, hashes)
+}
+
 // ListOverwrites returns the hosts that have overwritten records of a trace, however old those were.
 func (t *Tracker) ListOverwrites(id model.TraceID) []*Host {
 	s := &t.overwritten

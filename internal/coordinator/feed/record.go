@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 const (
@@ -16,13 +18,11 @@ const (
 	maxRecordInterval = time.Minute
 	// A join waits only joinDelayPerHost for each host of the last record, which bounds the cost of many joins.
 	joinDelayPerHost = 2 * time.Millisecond
-	// A record has up to maxRecordedHosts. It omits the services of one with more than maxRecordedServices.
-	maxRecordedHosts    = 1024
-	maxRecordedServices = 16
+	maxRecordedHosts = 1024
 )
 
-// record is the replicated part of a shard's knowledge of the fleet. A host in it has proved what its entry says. Any other
-// host must prove its coverage to each new leader.
+// record is what a new leader needs to know of the hosts that will not report their coverage to it. It goes into the exceptions of
+// later revisions. The coverage log has what concerns the earlier ones.
 type record struct {
 	Time time.Duration `json:"time"`
 	// KnownSince is the time from which every host that has belonged to the fleet is registered or in Hosts.
@@ -32,34 +32,29 @@ type record struct {
 	watchRecord
 	clockRecord
 	// Hosts lists those that have left, are silent or are not in the registry.
-	Hosts       []recordedHost `json:"hosts,omitempty"`
-	Absences    []Absence      `json:"absences,omitempty"`
-	Conflicts   []nameConflict `json:"conflicts,omitempty"`
-	Repetitions []repetition   `json:"repetitions,omitempty"`
-	// AbsencesCheckedAt is the time of the last record that first omitted a checked absence. Earlier releases omit it.
-	AbsencesCheckedAt time.Duration `json:"absences_checked_at,omitempty"`
+	Hosts     []recordedHost `json:"hosts,omitempty"`
+	Conflicts []nameConflict `json:"conflicts,omitempty"`
 }
 
 type recordedHost struct {
 	Registration
-	progress
-	coverage
-	IsFormer bool `json:"former,omitempty"`
+	AcknowledgedAt time.Duration `json:"acknowledged_at"`
+	VerifiedUntil  time.Duration `json:"verified_until"`
+	hostCoverage
+	IsFormer    bool `json:"former,omitempty"`
+	IsSucceeded bool `json:"succeeded,omitempty"`
 	// IsAwaited says that the host is listed only because the registry lacked it.
 	IsAwaited bool `json:"awaited,omitempty"`
 	// UnregisteredIncarnation is the incarnation of a host that the registry lacked, and otherwise zero.
 	UnregisteredIncarnation uint64 `json:"unregistered,string,omitempty"`
-	// Position is Absence.Position.
+	// Position is the position up to which the host has answered.
 	Position uint64 `json:"position,omitempty"`
-	// IsAbsent says that the name of an expired former host was not registered again. Earlier releases omit it, also after a return.
-	IsAbsent bool `json:"absent,omitempty"`
 }
 
 // history is what the tracker knows beyond the registered hosts.
 type history struct {
 	knownSince  time.Duration
-	formerHosts []*Host // No longer registered. They have left.
-	absences    []Absence
+	formerHosts []*Host        // No longer registered. They have left.
 	conflicts   []nameConflict // In order of their ends.
 	inherited   record         // The one that this term started from.
 	// Some first ack of this term came from a buffer that has had the feed before, or from a new one.
@@ -72,12 +67,6 @@ type history struct {
 	// hasJoin says that a host that the registry lacks has joined since the last record, which listed recordedCount hosts.
 	hasJoin       bool
 	recordedCount int
-
-	addedAbsenceCount int
-	repetitions       []repetition
-	// hasCheckedAbsence says that RemoveAbsences has removed one since the last record.
-	hasCheckedAbsence bool
-	absencesCheckedAt time.Duration
 }
 
 func (h *history) hasOnlyNewBuffers() bool { return h.hasNewBuffer && !h.hasOldBuffer }
@@ -89,40 +78,50 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 		last = record{Time: never, KnownSince: never, MinBufferStart: never}
 	}
 	t.history = history{knownSince: last.KnownSince, inherited: last, watch: last.watchRecord, conflicts: last.Conflicts, hasChanged: true}
-	t.history.absencesCheckedAt = last.AbsencesCheckedAt
 	if t.options.CommittedAt == 0 && last.Time == never { // A new shard has forgotten nothing.
 		t.history.inherited.Time = now
 	}
 	t.startClockRecord(now, last.clockRecord)
 	t.limitHistory(now)
-	for _, entry := range last.Hosts {
-		host := t.byKey[model.HashHostName(entry.Name)]
-		if host != nil && entry.IsAwaited {
-			continue
-		}
-		if host != nil && !host.HasLeft && entry.IsAbsent {
-			t.addAbsence(Absence{entry.Name, entry.LeftAt, now, entry.Position})
-		}
-		if host == nil || entry.IsFormer {
-			host = newHost(entry.Name)
-			host.Registration, host.incarnation = entry.Registration, entry.UnregisteredIncarnation
-			if host.IsUnregistered = host.incarnation != 0; host.IsUnregistered && !host.HasLeft {
-				// No registry will expire it. The shard time may also lack all the time since the last record.
-				host.HasLeft, host.LeftAt = true, now+maxRecordInterval
-			}
-			t.addFormerHost(now, host)
-		} else if host.isSameDeparture(&entry.Registration) {
-			host.LeftAt = entry.LeftAt
-		} else if entry.IsExpired {
-			t.addAbsence(Absence{entry.Name, entry.LeftAt, now, entry.Position})
-		}
-		if entry.IsExpired {
-			host.position = entry.Position
-		}
-		host.coverage, host.acknowledgedAt, host.drainedUntil = entry.coverage, entry.AcknowledgedAt, entry.VerifiedUntil+entry.ExportWait
-		host.dueSince, host.isAwaited, host.isResponsive = now-MaxLag, false, false
+	for index := range last.Hosts {
+		t.restoreHost(now, &last.Hosts[index])
 	}
-	t.restoreAbsences(last.Absences)
+}
+
+func (t *Tracker) restoreHost(now time.Duration, entry *recordedHost) {
+	host := t.byKey[model.HashHostName(entry.Name)]
+	if host != nil && entry.IsAwaited {
+		return
+	}
+	proof := manifest.Proof{AcknowledgedAt: entry.AcknowledgedAt, ReadUntil: entry.VerifiedUntil + entry.ExportWait, VerifiedUntil: entry.VerifiedUntil}
+	isFormer := host == nil || entry.IsFormer
+	if _, hasUpdate := t.options.Coverage.GetHandover(); hasUpdate { // The record may be ahead of the log, or behind it.
+		if proof = proof.Intersect(t.journal.getFleetProof()); !isFormer && !host.HasLeft && !entry.HasLeft {
+			host.hostCoverage = entry.hostCoverage
+			return
+		}
+	}
+	successor := host
+	if isFormer {
+		host = newHost(entry.Name)
+		host.isSucceeded = entry.IsSucceeded
+		host.Registration, host.incarnation = entry.Registration, entry.UnregisteredIncarnation
+	} else if host.isSameDeparture(&entry.Registration) {
+		host.LeftAt = entry.LeftAt
+	}
+	host.hostCoverage, host.floor, host.position = entry.hostCoverage, proof, min(entry.Position, t.journal.feedPosition)
+	host.dueSince, host.isAwaited, host.isResponsive = now-MaxLag, false, false
+	if !isFormer {
+		return
+	}
+	if host.IsUnregistered = host.incarnation != 0; host.IsUnregistered && !host.HasLeft {
+		// No registry will expire it. The shard time may also lack all the time since the last record.
+		host.HasLeft, host.LeftAt = true, now+maxRecordInterval
+		t.journal.openDeparture(now, host)
+	}
+	if t.addFormerHost(now, host); successor != nil && !host.isSucceeded && !host.isRetired() {
+		t.forgiveAbsence(now, successor, host)
+	}
 }
 
 // limitHistory handles a shard that had no leader for so long that the registry may have forgotten a host meanwhile. A shard that
@@ -131,6 +130,9 @@ func (t *Tracker) limitHistory(now time.Duration) {
 	if now-max(t.history.inherited.Time, 0) > model.LateWindow {
 		t.history.knownSince = max(t.history.knownSince, now-model.LateWindow)
 		t.discardExceptions()
+		t.journal.addLoss(manifest.Exception{
+			Host: coverage.ForgottenHosts, Reason: model.ReasonHistoryExpired, Proof: t.journal.getFleetProof(), To: t.history.knownSince,
+		})
 	}
 }
 
@@ -138,7 +140,7 @@ func (t *Tracker) limitHistory(now time.Duration) {
 // the feed may date from an outage that the shard time lacks, so its age does not show that it precedes the last commit.
 func (t *Tracker) boundBufferStart(hasHadFeed bool) time.Duration {
 	h := &t.history
-	if hasHadFeed || t.firstPosition == 0 {
+	if hasHadFeed || t.wasFeedEmpty {
 		h.hasOldBuffer, h.hasChanged = true, h.hasChanged || h.hasOnlyNewBuffers() || !h.hasOldBuffer && h.clock.UncorrectedSince != nil
 		return h.inherited.MinBufferStart
 	}
@@ -160,15 +162,19 @@ func (t *Tracker) addFormerHost(now time.Duration, host *Host) {
 	t.discardExceptions()
 }
 
-// removeUnregisteredHost forgets a former host that the registry lacked, if host is that one and has kept its buffer.
+// removeUnregisteredHost forgets a former host that the registry lacked, if host is that one and has kept its buffer. Otherwise the
+// former one never answers.
 func (t *Tracker) removeUnregisteredHost(host *Host) {
-	isSame := func(former *Host) bool {
-		return former.IsUnregistered && former.Key == host.Key && former.incarnation == host.incarnation
+	index := slices.IndexFunc(t.history.formerHosts, func(former *Host) bool { return former.IsUnregistered && former.Key == host.Key })
+	if index < 0 {
+		return
 	}
-	if index := slices.IndexFunc(t.history.formerHosts, isSame); index >= 0 {
-		t.history.formerHosts = slices.Delete(t.history.formerHosts, index, index+1)
-		t.discardExceptions()
+	if former := t.history.formerHosts[index]; former.incarnation != host.incarnation {
+		t.logDeparture(former)
+		return
 	}
+	t.history.formerHosts = slices.Delete(t.history.formerHosts, index, index+1)
+	t.discardExceptions()
 }
 
 // IsClockCorrected reports whether a host that can measure the time without a leader has answered in this term.
@@ -176,7 +182,7 @@ func (t *Tracker) IsClockCorrected() bool { return t.history.hasOldBuffer }
 
 // IsKnown reports whether the host with this name is registered, or remembered as a former one.
 func (t *Tracker) IsKnown(name string) bool {
-	return name == ForgottenHosts || t.FindKnownHost(model.HashHostName(name)) != nil
+	return name == coverage.ForgottenHosts || t.FindKnownHost(model.HashHostName(name)) != nil
 }
 
 // TakeRecord returns the record to commit if one is due, and otherwise nil. One is due after NewTracker and after HandleClockJump,
@@ -193,27 +199,26 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	}
 	h.recordedAt, h.hasChanged, h.hasJoin = now, false, false
 	next := record{Time: now, watchRecord: h.watch, clockRecord: t.getClockRecord(now), KnownSince: h.knownSince, MinBufferStart: h.inherited.MinBufferStart}
-	h.expireAbsences(now)
-	h.expireRepetitions(now)
-	if h.hasCheckedAbsence {
-		h.absencesCheckedAt, h.hasCheckedAbsence = now, false
-	}
-	next.Repetitions, next.AbsencesCheckedAt = h.repetitions, h.absencesCheckedAt
-	if next.Absences, next.Conflicts = h.absences, h.conflicts; h.hasOnlyNewBuffers() {
+	if next.Conflicts = h.conflicts; h.hasOnlyNewBuffers() {
 		next.MinBufferStart = t.options.CommittedAt
 	}
 	for _, host := range slices.Concat(h.formerHosts, t.hosts) {
-		if host != nil && (!host.isAwaited || host.IsUnregistered) {
-			isAbsent := host.Index == 0 && host.IsExpired && t.FindKnownHost(host.Key) == host
-			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0, host.isAwaited, 0, host.position, isAbsent}
-			if host.IsUnregistered {
-				entry.UnregisteredIncarnation = host.incarnation
-			}
-			if len(entry.Services) > maxRecordedServices {
-				entry.Services = nil
-			}
-			next.Hosts = append(next.Hosts, entry)
+		if host == nil || host.isAwaited && !host.IsUnregistered {
+			continue
 		}
+		proof := t.getProof(host)
+		entry := recordedHost{
+			Registration: host.Registration, AcknowledgedAt: proof.AcknowledgedAt, VerifiedUntil: proof.VerifiedUntil, hostCoverage: host.hostCoverage,
+			IsFormer: host.Index == 0, IsAwaited: host.isAwaited, Position: host.getCursor().position,
+		}
+		if successor := t.byKey[host.Key]; entry.IsFormer && successor != nil { // The log has its losses by now.
+			entry.IsSucceeded = host.isSucceeded || successor.isSynced && now-successor.startedAt >= MaxLag
+			host.isSucceeded = entry.IsSucceeded
+		}
+		if host.IsUnregistered {
+			entry.UnregisteredIncarnation = host.incarnation
+		}
+		next.Hosts = append(next.Hosts, entry)
 	}
 	// Silent hosts are omitted first. The next leader still finds them in the registry.
 	slices.SortStableFunc(next.Hosts, func(a, b recordedHost) int { return cmp.Compare(getDepartureTime(&a), getDepartureTime(&b)) })

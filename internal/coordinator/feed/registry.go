@@ -18,16 +18,14 @@ type hostTable struct {
 // SetHost adds a host or replaces its registration.
 func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 	host := t.byKey[model.HashHostName(registration.Name)]
-	if known := t.FindKnownHost(model.HashHostName(registration.Name)); known != nil && known.IsExpired && !registration.HasLeft {
-		t.addAbsence(Absence{known.Name, known.LeftAt, now, known.position})
-	}
 	if host == nil {
-		host = newHost(registration.Name)
-		if host.Index = 1 + slices.Index(t.hosts[1:], nil); host.Index == 0 {
-			host.Index, t.hosts = len(t.hosts), append(t.hosts, nil)
-		}
-		host.cursor, t.hosts[host.Index], t.byKey[host.Key] = newCursor(t.firstPosition, now), host, host
+		host = t.addHost(now, registration.Name)
+	} else if host.HasLeft && !registration.HasLeft {
+		t.recordReturn(now, host)
 	}
+	// The buffer that the host has described is not its first after all, unless the registration is of its successor.
+	hasSuccessor := host.describedIncarnation == host.Incarnation && registration.Incarnation != host.Incarnation
+	hadLeft, hasNewLoss := host.HasLeft, host.IsFirstIncarnation && !registration.IsFirstIncarnation && !hasSuccessor
 	if host.isSameDeparture(&registration) {
 		registration.LeftAt = host.LeftAt // A node that learns of a departure later dates it later.
 	} else if host.HasLeft {
@@ -39,16 +37,36 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 	}
 	if host.Registration = registration; registration.HasLeft {
 		host.isAwaited, host.isResponsive, t.summary.areWaitsStale = false, false, true
+		if !hadLeft {
+			t.journal.openDeparture(now, host)
+		}
 	} else {
 		for _, address := range registration.Addresses {
 			t.byAddress[address] = append(t.byAddress[address], host)
 		}
 	}
 	t.stopFollowing(host)
+	if hasNewLoss {
+		t.logLosses(host, host.bufferFloor)
+	}
 	t.summary.maxExportWait = max(t.summary.maxExportWait, host.ExportWait)
 	t.exceptions.discardUntil(manifest.MaxTime)
 	t.markChanged(host)
 	t.summary.isStale = true
+	return host
+}
+
+func (t *Tracker) addHost(now time.Duration, name string) *Host {
+	former, host := t.FindKnownHost(model.HashHostName(name)), newHost(name)
+	if host.Index = 1 + slices.Index(t.hosts[1:], nil); host.Index == 0 {
+		host.Index, t.hosts = len(t.hosts), append(t.hosts, nil)
+	}
+	t.hosts[host.Index], t.byKey[host.Key] = host, host
+	host.cursor, host.floor = newCursor(t.journal.feedPosition, now), t.journal.getFleetProof()
+	host.bufferFloor = host.floor
+	if former != nil {
+		t.succeedFormerHost(now, host, former)
+	}
 	return host
 }
 
@@ -59,6 +77,7 @@ func (t *Tracker) RemoveHost(now time.Duration, host *Host) {
 	delete(t.byKey, host.Key)
 	t.hosts[host.Index], host.Index = nil, 0
 	t.addFormerHost(now, host)
+	t.closeDeparture(host)
 }
 
 func (t *hostTable) removeAddresses(host *Host) {
@@ -97,14 +116,6 @@ func (t *Tracker) FindKnownHost(key model.HostKey) *Host {
 		if host.Key == key {
 			return host
 		}
-	}
-	return nil
-}
-
-// GetServices returns the services of the registered or former host with this name key.
-func (t *Tracker) GetServices(key model.HostKey) []manifest.ServiceKey {
-	if host := t.FindKnownHost(key); host != nil {
-		return host.Services
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ const (
 	renewalStepCount    = 10
 	renewalStepInterval = 200 * time.Millisecond
 	// maxUnwatchedTime bounds the time from a host's discard of a reserved key to its answer to the renewal.
-	maxUnwatchedTime = 2*renewalStepCount*idleInterval + MaxLag
+	maxUnwatchedTime = 2*renewalStepCount*IdleInterval + MaxLag
 	// reservationWindow lets the renewal follow a discard in the last moment of a key's late window.
 	reservationWindow = model.LateWindow + maxUnwatchedTime
 )

@@ -28,7 +28,7 @@ func (f *trackerFixture) commitKeys(keys model.FeedKeys) {
 func TestLogKeepsTheReservedKeysInAStorm(t *testing.T) {
 	const keysPerSecond = 10_000
 	reader := codec.NewReader(buildLog(5*time.Minute, keysPerSecond).AppendSnapshot(nil))
-	log := ReadLog(&reader)
+	log := ReadLog(&reader, true)
 	require.True(t, containsKey(log, getKey(0)))
 	require.True(t, containsKey(log, getKey(maxReservedKeys-1)))
 	require.False(t, containsKey(log, getKey(maxReservedKeys+keysPerSecond)))

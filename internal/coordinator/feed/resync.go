@@ -14,23 +14,26 @@ type silence struct {
 
 // recordSilence precedes the sync of a session. It extends a period whose answers may not be complete.
 func (h *Host) recordSilence(now time.Duration) {
-	if h.acknowledgedAt == never || h.acknowledgedAt > h.silence.to+maxUnwatchedTime {
-		h.silence.from = h.acknowledgedAt
+	if answeredUntil := h.getAnsweredTime(); answeredUntil == never || answeredUntil > h.silence.to+maxUnwatchedTime {
+		h.silence.from = answeredUntil
 	}
 	h.silence.to = now
 }
+
+// getAnsweredTime returns the time up to which the host has answered the feed, in this term or an earlier one.
+func (h *Host) getAnsweredTime() time.Duration { return max(h.acknowledgedAt, h.floor.AcknowledgedAt) }
 
 // getRecentSilence returns false if the host has had the time to answer for its last silence.
 func (t *Tracker) getRecentSilence(host *Host) (recent silence, isRecent bool) {
 	now := t.summary.refreshedAt
 	if !host.isSynced {
-		return silence{host.acknowledgedAt, now}, true
+		return silence{host.getAnsweredTime(), now}, true
 	}
 	return host.silence, now-host.silence.to <= maxUnwatchedTime
 }
 
-// MayHaveMissed reports whether host may have received and overwritten a record while it did not watch the reserved key.
-func (t *Tracker) MayHaveMissed(host *Host, overwritten model.OverwrittenTrace) bool {
+// mayHaveMissed reports whether host may have received and overwritten a record while it did not watch the reserved key.
+func (t *Tracker) mayHaveMissed(host *Host, overwritten model.OverwrittenTrace) bool {
 	maxAge := maxUnwatchedTime
 	if recent, isRecent := t.getRecentSilence(host); isRecent {
 		maxAge += t.summary.refreshedAt - max(recent.from, t.summary.refreshedAt-model.LateWindow)

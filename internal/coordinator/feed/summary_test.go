@@ -9,11 +9,11 @@ import (
 
 func TestQuietShardWaitsForNoPeriodicSection(t *testing.T) {
 	f := newTrackerFixture()
-	f.now += idleInterval - time.Millisecond
+	f.now += IdleInterval - time.Millisecond
 	dueAt := f.now
-	require.Less(t, f.EstimateAnswerWait(f.now, dueAt), time.Millisecond)
+	f.RequestAnswers(f.now, dueAt)
 	f.runFor(time.Millisecond)
-	require.Zero(t, f.EstimateAnswerWait(f.now, dueAt))
+	require.GreaterOrEqual(t, f.GetAnsweredTime(), dueAt)
 }
 
 func TestAnswerWithBacklogMakesAnotherSectionDue(t *testing.T) {

@@ -1,12 +1,15 @@
-// Package feed sends a shard's triggers to every host, and derives from the hosts' answers which of them are verified.
+// Package feed sends a shard's triggers to every host, and turns the hosts' answers into updates of the coverage log.
 // It is deterministic, performs no I/O and, apart from Log, is not thread-safe. A Tracker's times are shard times.
 //
 // A leader sends each section once to each gateway. A gateway's Merger turns its agents' acks into one position and a list
 // of stragglers. The leader's Tracker therefore keeps one cursor for each gateway, and one for each host that lags, is
 // silent or has a new session. Its recurring work grows with those, not with the fleet.
 //
-// Invariant: a host's cursor advances only while it is synced: on its current session it has answered a replay up to the
-// then latest position, and a session loses no message until it ends.
+// Invariants:
+//   - A host's cursor advances only while it is synced: on its current session it has answered a replay up to the then latest
+//     position, and a session loses no message until it ends.
+//   - A host's losses are recorded before the cursor passes them.
+//   - Each loss or silence that concerns a trace is in the exceptions of its last revision, or in the coverage log.
 package feed
 
 import (
@@ -15,13 +18,16 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
 const (
-	// Without keys, a shard sends a section in each waitingInterval if it has traces, and otherwise in each idleInterval.
+	// waitingInterval is the time between the sections without keys while a shard has traces.
 	waitingInterval = 100 * time.Millisecond
-	idleInterval    = time.Second
+	// IdleInterval is that time otherwise.
+	IdleInterval = time.Second
 
 	maxReplayKeys = 1 << 15
 	replayBurst   = 100 * time.Millisecond
@@ -41,9 +47,12 @@ type Options struct {
 	// ShardCount divides maxReservedKeys.
 	ShardCount int
 	// Record is the last committed result of TakeRecord, or nil. CommittedAt is the time of the last committed command.
-	Record               []byte
-	CommittedAt          time.Duration
-	ReplayBytesPerSecond int64
+	Record      []byte
+	CommittedAt time.Duration
+	Coverage    *coverage.Log
+	// OldestPendingPosition is the least position of a pending trigger, or zero. It counts only if Coverage has no update.
+	OldestPendingPosition uint64
+	ReplayBytesPerSecond  int64
 }
 
 // Tracker is the leader's side of the feed for one term.
@@ -53,11 +62,11 @@ type Tracker struct {
 	sender  Sender
 	section model.Feed
 
-	firstPosition, sentPosition, position uint64
-	sentAt, keysSentAt                    time.Duration // Of the last section for all hosts, and the last with keys.
-	lastSectionTime                       time.Duration // Including replays.
-	pausedSectionTime                     time.Duration // The lastSectionTime at the leader's last long pause.
-	isSectionDue                          bool          // A trace waits for a later section than the last.
+	sentPosition, position uint64
+	sentAt, keysSentAt     time.Duration // Of the last section for all hosts, and the last with keys.
+	lastSectionTime        time.Duration // Including replays.
+	pausedSectionTime      time.Duration // The lastSectionTime at the leader's last long pause.
+	isSectionDue           bool          // A trace waits for a later section than the last.
 	// Periodic sections go out when the shard time plus Phase is a multiple of the interval, so that those of all shards
 	// share a batch.
 	Phase time.Duration
@@ -79,11 +88,12 @@ type Tracker struct {
 	overwritten overwrittenSet
 	renewal     renewal
 	watchStart  time.Duration // Every host watches the triggers from then on.
-	// hasTimedOut says that a trace finished at timedOutAt without an awaited host that has not caught up since.
-	hasTimedOut bool
-	timedOutAt  time.Duration
-	// ReturnCount increases when a host that some trace had stopped waiting for answers again.
-	ReturnCount int
+	journal     journal
+	// wasFeedEmpty says that the shard had had no trigger at the election.
+	wasFeedEmpty bool
+
+	declarations *settings.Matcher
+	exportWait   time.Duration // The setting.
 }
 
 // NewTracker returns a tracker of the registered hosts, none of which has a session.
@@ -91,35 +101,56 @@ func NewTracker(now time.Duration, options Options, registrations []Registration
 	position := options.Log.GetPosition()
 	t := &Tracker{
 		options: options, filter: options.Log.buildFilter(position), sender: sender,
-		section:       model.Feed{FeedHeader: model.FeedHeader{Shard: options.Shard, Term: options.Term}},
-		firstPosition: position, sentPosition: position, position: position, sentAt: never, keysSentAt: never, watchStart: never,
-		resyncEndsAt: now + maxResyncWait, renewal: renewal{startedAt: never, sentAt: never},
-		hostTable: hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey][]*Host{}},
+		section:      model.Feed{FeedHeader: model.FeedHeader{Shard: options.Shard, Term: options.Term}},
+		sentPosition: position, position: position, sentAt: never, keysSentAt: never, watchStart: never,
+		resyncEndsAt: now + maxResyncWait, renewal: renewal{startedAt: never, sentAt: never}, journal: newJournal(now, options.Coverage),
+		wasFeedEmpty: position == 0,
+		hostTable:    hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey][]*Host{}},
 	}
+	t.journal.feedPosition = position
+	if handover, exists := options.Coverage.GetHandover(); exists {
+		t.journal.feedPosition = min(position, handover.FeedPosition)
+	} else if options.OldestPendingPosition > 0 {
+		t.journal.feedPosition = options.OldestPendingPosition - 1
+	}
+	t.SetSettings(settings.NewDefault())
 	for _, registration := range registrations {
 		t.SetHost(now, registration).isInherited = true
 	}
 	t.restoreRecord(now)
+	t.journal.addClockJumps(t.history.clock.ClockJumps...)
+	t.restoreSilences(now)
 	t.refreshSummary(now, 0)
 	return t
+}
+
+// SetSettings applies the cluster settings to the exceptions from now on.
+func (t *Tracker) SetSettings(current *settings.Settings) {
+	t.declarations, t.exportWait = settings.NewMatcher(current), time.Duration(current.ExportWait)
+	t.exceptions.discardUntil(manifest.MaxTime)
 }
 
 // IsTriggered reports whether the trace may have had a trigger in the late window.
 func (t *Tracker) IsTriggered(id model.TraceID) bool { return t.filter.mayContain(id.FeedKey()) }
 
-// AddTrigger makes the triggers up to position due. It returns a time that only the sections with them reach, and whether
-// the trace may have had an earlier trigger in the late window.
-func (t *Tracker) AddTrigger(now time.Duration, id model.TraceID, position uint64) (fedAt time.Duration, mayRepeat bool) {
+// AddTrigger makes the triggers up to position due. It returns a time that only the sections with them reach.
+func (t *Tracker) AddTrigger(now time.Duration, id model.TraceID, position uint64) (fedAt time.Duration) {
 	if position > t.position && t.filter.isFull() {
 		t.filter = t.options.Log.buildFilter(t.position)
 	}
-	t.position, mayRepeat = max(t.position, position), t.filter.mayContain(id.FeedKey())
+	t.position = max(t.position, position)
 	t.filter.addKey(id.FeedKey())
-	return t.GetNextSectionTime(now), mayRepeat
+	return t.GetNextSectionTime(now)
 }
+
+// HasSent reports whether the gateways have been sent the triggers up to position.
+func (t *Tracker) HasSent(position uint64) bool { return t.sentPosition >= position }
 
 // GetPosition returns the position of the latest trigger.
 func (t *Tracker) GetPosition() uint64 { return t.position }
+
+// GetResumePosition returns the position after which the hosts answer the feed again, in the first replays of the term.
+func (t *Tracker) GetResumePosition() uint64 { return t.journal.feedPosition }
 
 // GetNextSectionTime returns the earliest time of the sections that have not been sent yet.
 func (t *Tracker) GetNextSectionTime(now time.Duration) time.Duration {
@@ -140,8 +171,8 @@ func (t *Tracker) GetInterval() time.Duration {
 // SendDueSections sends the replays and the section that are due. hasTraces says that some trace may wait for the answers.
 func (t *Tracker) SendDueSections(now time.Duration, hasTraces bool) {
 	t.sendReplays(now)
-	interval, period := t.GetInterval(), idleInterval
-	if hasTraces {
+	interval, period := t.GetInterval(), IdleInterval
+	if hasTraces || t.journal.hasUnverifiedRevision() {
 		period = waitingInterval
 	}
 	switch {
@@ -192,6 +223,7 @@ func (t *Tracker) sendReplays(now time.Duration) {
 	for ; sentCount < len(t.replayQueue) && t.replaysSentAt < now+replayBurst; sentCount++ {
 		host := t.replayQueue[sentCount]
 		if host.isReplayQueued = false; host.gateway != nil {
+			t.recordDiscardedKeys(host)
 			t.prepareSection(now, host.position, maxReplayKeys)
 			t.section.IsReplay = true
 			t.replaysSentAt = max(t.replaysSentAt, now) + time.Duration(len(t.section.Keys))*time.Second/time.Duration(t.options.ReplayBytesPerSecond)
@@ -206,21 +238,19 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 	if ack.Term != t.options.Term {
 		return
 	}
-	for _, overwritten := range ack.Overwritten {
-		t.RecordOverwritten(overwritten.Hash, host)
-	}
+	t.recordOverwrites(host, ack)
 	if ack.IsReplay && !host.hasMinBufferStart {
 		host.hasMinBufferStart, host.minBufferStart = true, t.boundBufferStart(ack.Position != 0)
 	}
-	if t.watchStart = max(t.watchStart, now-ack.WatchAge); ack.HasCoverage {
-		t.summary.areWaitsStale = t.summary.areWaitsStale || ack.ExportWait < host.ExportWait
-		t.exceptions.discardUntil(host.recordCoverage(now, ack))
-		t.summary.maxExportWait = max(t.summary.maxExportWait, host.ExportWait)
-		if t.markChanged(host); ack.Time != 0 && ack.Time <= t.pausedSectionTime {
-			// The ack has waited for the leader, so its ages date each loss late by the pause. A replay brings them again.
-			defer t.queueReplay(host)
-			defer t.stopFollowing(host)
-		}
+	t.watchStart = max(t.watchStart, now-ack.WatchAge)
+	if ack.HasCoverage && ack.Time != 0 && ack.Time <= t.pausedSectionTime {
+		// The ack has waited for the leader, so its ages date each loss late by the pause. A replay brings them again.
+		t.stopFollowing(host)
+		t.queueReplay(host)
+		return
+	}
+	if ack.HasCoverage {
+		t.recordCoverage(now, host, ack)
 	}
 	t.recordRetryDelay(host, ack.Time, ack.Backlog, ack.RetryDelay)
 	if t.handleRewind(host, ack); !ack.IsReplay || host.isSynced {
@@ -233,13 +263,25 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 		t.queueReplay(host)
 		return
 	}
-	if host.isInherited && host.isAwaited {
-		t.ReturnCount++
-	}
 	t.repeatMissedRenewal(now, host, ack)
 	host.recordSilence(now)
-	host.isSynced, host.isInherited, host.gateway.candidates = true, false, append(host.gateway.candidates, host)
+	if host.isInherited { // Its services are known from now on.
+		t.exceptions.discardUntil(host.getLatestLoss())
+	}
+	host.isSynced, host.isInherited, host.wasSilent, host.absence = true, false, false, nil
+	host.gateway.candidates = append(host.gateway.candidates, host)
 	t.advanceHost(host, ack.Time, ack.To, ack.Backlog)
+}
+
+func (t *Tracker) recordCoverage(now time.Duration, host *Host, ack *model.FeedAck) {
+	proof := t.getProof(host)
+	t.summary.areWaitsStale = t.summary.areWaitsStale || ack.ExportWait < host.ExportWait
+	host.recordCoverage(now, ack)
+	host.describedIncarnation = host.incarnation
+	t.summary.maxExportWait = max(t.summary.maxExportWait, host.ExportWait)
+	t.exceptions.discardUntil(host.getLatestLoss())
+	t.markChanged(host)
+	t.logLosses(host, proof)
 }
 
 func (t *Tracker) advanceHost(host *Host, at time.Duration, position uint64, backlog time.Duration) {
@@ -254,7 +296,7 @@ func (t *Tracker) advanceHost(host *Host, at time.Duration, position uint64, bac
 // markChanged must follow each change of a host's progress or coverage.
 func (t *Tracker) markChanged(host *Host) {
 	if !host.isAwaited {
-		t.discardExceptions()
+		t.history.hasChanged = true
 	}
 }
 
@@ -263,6 +305,7 @@ func (t *Tracker) HandlePause(duration time.Duration) {
 	if duration > maxResponsiveLag {
 		t.pausedSectionTime = t.lastSectionTime
 	}
+	t.journal.graceEndsAt = max(t.journal.graceEndsAt, t.summary.refreshedAt+duration+min(duration, leaderGrace))
 	if t.summary.refreshedAt < t.resyncEndsAt {
 		t.resyncEndsAt += duration
 	}
@@ -273,8 +316,9 @@ func (t *Tracker) HandlePause(duration time.Duration) {
 }
 
 // HandleClockJump repeats the conversions to shard time that were made while it lacked an outage of length missed.
-func (t *Tracker) HandleClockJump(now, missed time.Duration) ClockJump {
+func (t *Tracker) HandleClockJump(now, missed time.Duration) coverage.ClockJump {
 	t.limitHistory(now)
+	t.journal.graceEndsAt = max(t.journal.graceEndsAt, now+leaderGrace)
 	for _, host := range t.hosts {
 		if host == nil {
 			continue
@@ -288,5 +332,7 @@ func (t *Tracker) HandleClockJump(now, missed time.Duration) ClockJump {
 		}
 	}
 	t.discardExceptions()
-	return t.addClockJump(now, missed)
+	jump := t.addClockJump(now, missed)
+	t.journal.addClockJumps(jump)
+	return jump
 }

@@ -9,15 +9,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 )
 
-// trackerFixture connects a Tracker to one host, which is a candidate of the trace that facts describes.
+// trackerFixture connects a Tracker to one host.
 type trackerFixture struct {
 	*Tracker
 	now          time.Duration
 	registration Registration
 	facts        manifest.Facts
+	stored       manifest.Manifest // The revision of that trace.
 	options      Options
 	sentSections []model.Feed
 
@@ -29,8 +32,8 @@ type trackerFixture struct {
 }
 
 func newTrackerFixture() *trackerFixture {
-	f := &trackerFixture{now: time.Hour, registration: Registration{Name: "a", Services: []manifest.ServiceKey{1}, IsFirstIncarnation: true}}
-	f.options.Log = new(Log)
+	f := &trackerFixture{now: time.Hour, registration: Registration{Name: "a", IsFirstIncarnation: true}}
+	f.options.Log, f.options.Coverage = new(Log), new(coverage.Log)
 	f.startTerm(nil)
 	f.openSession(1)
 	f.runFor(2 * time.Second)
@@ -89,18 +92,24 @@ func (f *trackerFixture) commitTrigger() model.TraceID {
 	position := f.options.Log.GetPosition() + 1
 	id := model.TraceID{15: byte(position)}
 	f.options.Log.Append(position, f.now, model.FeedKeys{}.Append(id.FeedKey()))
-	fedAt, _ := f.AddTrigger(f.now, id, position)
-	f.facts = manifest.Facts{Start: f.now - time.Second, End: fedAt, TriggeredAt: fedAt}
+	fedAt := f.AddTrigger(f.now, id, position)
+	f.facts = manifest.Facts{Start: f.now - time.Second, End: fedAt, TriggeredAt: fedAt, FedAt: fedAt, WrittenAt: f.now, DueFrom: f.now}
+	f.stored = manifest.Manifest{Status: model.StatusComplete, IsLive: true, Facts: f.facts, Exceptions: f.GetExceptions(&f.facts, true).List}
+	f.AddRevision(f.now, &f.facts, false)
 	return id
 }
 
 // getVerdict returns "waiting", "verified" or the reason for which the host is unverified.
 func (f *trackerFixture) getVerdict() string {
-	if f.EstimateWait(f.now, &f.facts, f.facts.TriggeredAt) > 0 {
+	f.RequestAnswers(f.now, f.facts.End)
+	f.TakeUpdate(f.now, time.Time{}, f.options.Log.GetPosition())
+	f.options.Coverage = f.GetCoverage()
+	judged := f.stored
+	if status.Judge(model.TraceID{}, &judged, status.State{Log: f.options.Coverage}) == status.PhaseUnsettled {
 		return "waiting"
 	}
-	if f.facts.HasUnverifiedHost(f.GetExceptions(f.facts.Start, false)) {
-		return string(f.ExplainAbsence("a", &f.facts))
+	for exception := range judged.IterateUnverified {
+		return string(exception.Reason)
 	}
 	return "verified"
 }
@@ -166,22 +175,23 @@ func TestNextLeaderKnowsSilentAndForgottenHostsFromTheRecord(t *testing.T) {
 	f := newTrackerFixture()
 	f.isPaused = true
 	f.commitTrigger()
-	f.runFor(2 * MaxLag)
+	f.requireVerdict(t, 2*MaxLag, "unreachable")
 	f.startTerm(f.TakeRecord(f.now))
 	require.Equal(t, "unreachable", f.getVerdict())
 
 	f.RemoveHost(f.now, f.GetHost("a"))
 	f.now += model.LateWindow
+	require.Equal(t, "unreachable", f.getVerdict())
 	record := f.TakeRecord(f.now)
 	listHosts := func() (names []string) {
-		for _, exception := range NewTracker(f.now, Options{Log: new(Log), Record: record}, nil, f).GetExceptions(f.facts.Start, false).GetList() {
+		for _, exception := range NewTracker(f.now, Options{Log: new(Log), Record: record, Coverage: f.options.Coverage}, nil, f).GetExceptions(&f.facts, true).List {
 			names = append(names, exception.Host)
 		}
-		return names
+		return slices.Compact(names)
 	}
 	require.Equal(t, []string{"a"}, listHosts())
 	f.now += 2 * model.LateWindow
-	require.Equal(t, []string{ForgottenHosts, "a"}, listHosts())
+	require.Equal(t, []string{coverage.ForgottenHosts, "a"}, listHosts())
 }
 
 func TestSilentCandidateIsAwaitedUntilMaxLag(t *testing.T) {
@@ -194,12 +204,11 @@ func TestSilentCandidateIsAwaitedUntilMaxLag(t *testing.T) {
 	f.requireVerdict(t, time.Second/2, "waiting")
 	f.requireVerdict(t, time.Second, "unreachable")
 	f.commitTrigger()
-	f.requireVerdict(t, 0, "unreachable")
+	f.requireVerdict(t, time.Millisecond, "unreachable")
 
-	f.isPaused, f.ReturnCount = false, 0
+	f.isPaused = false
 	f.requireVerdict(t, time.Second, "verified")
 	require.Contains(t, string(f.receivedKeys), string(model.FeedKeys{}.Append(missedID.FeedKey())))
-	require.Equal(t, 1, f.ReturnCount)
 }
 
 func TestStatusWaitsForTheHostsInputDelay(t *testing.T) {
@@ -209,17 +218,6 @@ func TestStatusWaitsForTheHostsInputDelay(t *testing.T) {
 	f.commitTrigger()
 	f.requireVerdict(t, 5900*time.Millisecond, "waiting")
 	f.requireVerdict(t, 200*time.Millisecond, "verified")
-}
-
-func TestTimeoutListsAnAwaitedHostOnlyIfItLags(t *testing.T) {
-	for lag, expected := range map[time.Duration]bool{0: false, 2 * time.Second: true} {
-		f := newTrackerFixture()
-		f.nextAck.ExportWait, f.nextAck.Backlog = 6*time.Second, lag
-		f.runFor(3 * time.Second)
-		f.commitTrigger()
-		f.requireVerdict(t, 5900*time.Millisecond, "waiting")
-		require.Equal(t, expected, f.facts.HasUnverifiedHost(f.GetExceptions(f.facts.Start, true)), "lag=%v", lag)
-	}
 }
 
 func TestCoverageAppliesOnlyToTheOverlappingPeriod(t *testing.T) {
@@ -236,7 +234,7 @@ func TestCoverageAppliesOnlyToTheOverlappingPeriod(t *testing.T) {
 		{newLoss(3*time.Second, time.Second, model.ReasonSpansDropped), true, "spans_dropped"},
 		{newLoss(3*time.Second, 2*time.Second, model.ReasonSpansDropped), true, "verified"},
 		{model.Coverage{Losses: []model.LossInterval{{StartAge: time.Minute, Reason: model.ReasonSpansDropped, IsGapOnly: true}}}, true, "spans_dropped"},
-		{newLoss(time.Millisecond, 0, model.ReasonSpansDropped), true, "verified"},
+		{newLoss(0, 0, model.ReasonSpansDropped), true, "verified"},
 		{newLoss(model.UnlimitedAge, time.Second, model.ReasonBufferLost), true, "verified"},
 		{newLoss(model.UnlimitedAge, time.Second, model.ReasonBufferLost), false, "buffer_lost"},
 	} {
@@ -257,8 +255,8 @@ func TestOnlyAnExpiredHostRemainsACandidateOfLaterGaps(t *testing.T) {
 		f.commitTrigger()
 		f.requireVerdict(t, 2*time.Second, "unreachable")
 		f.commitTrigger()
-		f.requireVerdict(t, 0, "verified")
-		f.facts.HasGap = true
+		f.requireVerdict(t, time.Millisecond, "verified")
+		f.stored.Gaps = []manifest.Missing{{Host: "b", Reason: model.ReasonEvicted, Cause: manifest.CauseEvicted}}
 		f.requireVerdict(t, 0, expected)
 	}
 }

@@ -22,10 +22,13 @@ func TestNewLeaderKnowsAHostThatTheRegistryLacks(t *testing.T) {
 		}
 		f.Tracker = NewTracker(f.now, f.options, registrations, f)
 		f.now += 20 * time.Second
+		f.HandlePause(20 * time.Second)
 		f.HandleClockJump(f.now, 20*time.Second)
 		f.commitTrigger()
 		require.Equal(t, isRegisteredSince, f.GetHost("a").IsAwaited())
-		require.Equal(t, !isRegisteredSince, f.facts.HasUnverifiedHost(f.GetExceptions(f.facts.Start, false)))
+		f.isPaused = true
+		f.runFor(waitingInterval)
+		require.Equal(t, map[bool]string{true: "waiting", false: "unreachable"}[isRegisteredSince], f.getVerdict())
 
 		f.publishRegistration()
 		f.openSession(1)

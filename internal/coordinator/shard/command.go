@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -8,12 +9,13 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
 )
 
 // The first byte of every command and snapshot.
 const (
-	commandVersion  = 2
-	snapshotVersion = 3
+	commandVersion  = 3
+	snapshotVersion = 4
 )
 
 // Submission is a trigger for one trace.
@@ -38,13 +40,17 @@ type Command struct {
 	Submissions  []Submission
 	StoreCommand []byte
 	Completions  []Completion
-	// Coverage replaces the record of package feed, unless it is empty.
-	Coverage []byte
+	// Markers makes traces pending after the completions, with a nameless trigger that has no key in the feed.
+	Markers []model.TraceID
+	// FleetRecord replaces the record of package feed, unless it is empty.
+	FleetRecord []byte
+	// Coverage extends the coverage log, unless it is nil.
+	Coverage *coverage.Update
 }
 
 // Encode returns the command as a log entry.
 func (c *Command) Encode() []byte {
-	dst := make([]byte, 0, 128+len(c.StoreCommand)+24*(len(c.Submissions)+len(c.Completions)))
+	dst := make([]byte, 0, 128+len(c.StoreCommand)+32*(len(c.Submissions)+len(c.Completions)+len(c.Markers)))
 	dst = binary.AppendUvarint(append(dst, commandVersion), c.Sequence)
 	dst = codec.AppendDuration(dst, c.Time)
 	dst = binary.AppendUvarint(dst, uint64(len(c.Submissions)))
@@ -57,10 +63,17 @@ func (c *Command) Encode() []byte {
 	for i := range c.Completions {
 		dst = binary.AppendUvarint(append(dst, c.Completions[i].TraceID[:]...), c.Completions[i].TriggerIndex)
 	}
-	return codec.AppendBytes(dst, c.Coverage)
+	dst = binary.AppendUvarint(codec.AppendBytes(dst, c.FleetRecord), uint64(len(c.Markers)))
+	for index := range c.Markers {
+		dst = append(dst, c.Markers[index][:]...)
+	}
+	if c.Coverage == nil {
+		return codec.AppendBytes(dst, "")
+	}
+	return codec.AppendBytes(dst, c.Coverage.Encode())
 }
 
-// Decode replaces c with the command in entry. It reuses the slices of c, and StoreCommand and Coverage alias entry.
+// Decode replaces c with the command in entry. It reuses the slices of c, and StoreCommand and FleetRecord alias entry.
 func (c *Command) Decode(entry []byte) error {
 	reader := codec.NewReader(entry)
 	version, err := readVersion(&reader, commandVersion)
@@ -71,17 +84,31 @@ func (c *Command) Decode(entry []byte) error {
 	var previous model.Trigger
 	c.Submissions = resizeList(c.Submissions, reader.ReadCount(len(model.TraceID{})))
 	for index := range c.Submissions {
-		c.Submissions[index] = Submission{reader.ReadTraceID(), readTrigger(&reader, &previous)}
+		c.Submissions[index] = Submission{reader.ReadTraceID(), readTrigger(&reader, &previous, version >= 3)}
+	}
+	if version == 2 { // A copy of a submission with a negative time stated its age.
+		c.Submissions = slices.DeleteFunc(c.Submissions, func(submission Submission) bool { return submission.Trigger.AcceptedAtUnixMicro < 0 })
 	}
 	c.StoreCommand = reader.ReadBytes()
 	c.Completions = resizeList(c.Completions, reader.ReadCount(len(model.TraceID{})))
 	for index := range c.Completions {
 		c.Completions[index] = Completion{reader.ReadTraceID(), reader.ReadUvarint()}
 	}
-	if c.Coverage = nil; version >= 2 {
-		c.Coverage = reader.ReadBytes()
+	c.FleetRecord, c.Markers, c.Coverage = nil, c.Markers[:0], nil
+	if version >= 2 {
+		c.FleetRecord = reader.ReadBytes()
 	}
-	return reader.Finish()
+	if version < 3 {
+		return reader.Finish()
+	}
+	c.Markers = resizeList(c.Markers, reader.ReadCount(len(model.TraceID{})))
+	for index := range c.Markers {
+		c.Markers[index] = reader.ReadTraceID()
+	}
+	if update := reader.ReadBytes(); len(update) > 0 {
+		c.Coverage, err = coverage.DecodeUpdate(update)
+	}
+	return cmp.Or(reader.Finish(), err)
 }
 
 // resizeList returns count elements of any value. It reuses list, unless its capacity is that of a much larger burst.
@@ -101,23 +128,32 @@ func readVersion(reader *codec.Reader, newest uint8) (uint8, error) {
 	return version, nil
 }
 
-// appendTrigger encodes a trigger that equals *previous as one byte, which is the common case in a storm.
+// appendTrigger encodes a trigger that equals *previous as one byte and its ID, which is the common case in a storm.
 func appendTrigger(dst []byte, trigger model.Trigger, previous *model.Trigger) []byte {
-	if trigger == *previous {
-		return codec.AppendBool(dst, false)
+	previous.ID = trigger.ID
+	dst = codec.AppendBool(dst, trigger != *previous)
+	if trigger != *previous {
+		*previous = trigger
+		dst = codec.AppendBytes(codec.AppendBytes(dst, trigger.Name), trigger.Host)
+		dst = binary.LittleEndian.AppendUint64(codec.AppendBool(dst, trigger.FromCoordinator), uint64(trigger.AcceptedAtUnixMicro))
+		dst = binary.AppendUvarint(dst, uint64(trigger.Weight))
 	}
-	*previous = trigger
-	dst = codec.AppendBytes(codec.AppendBool(dst, true), trigger.Name)
-	dst = codec.AppendBool(codec.AppendBytes(dst, trigger.Host), trigger.FromCoordinator)
-	return binary.LittleEndian.AppendUint64(dst, uint64(trigger.AcceptedAtUnixMicro))
+	return binary.LittleEndian.AppendUint64(dst, uint64(trigger.ID))
 }
 
-func readTrigger(reader *codec.Reader, previous *model.Trigger) model.Trigger {
+// readTrigger reads a trigger of an earlier release, which has no ID and no weight, unless hasID is set.
+func readTrigger(reader *codec.Reader, previous *model.Trigger, hasID bool) model.Trigger {
 	if reader.ReadBool() {
 		reader.ReadStringInto(&previous.Name)
 		reader.ReadStringInto(&previous.Host)
 		previous.FromCoordinator = reader.ReadBool()
 		previous.AcceptedAtUnixMicro = int64(reader.ReadFixed64())
+		if hasID {
+			previous.Weight = reader.ReadUvarint32()
+		}
+	}
+	if hasID {
+		previous.ID = model.TriggerID(reader.ReadFixed64())
 	}
 	return *previous
 }

@@ -17,44 +17,48 @@ const minShrinkCount = 2048
 // garbage collector to follow, and adding one allocates nothing.
 type pendingSet struct {
 	entries pendingTable
-	// triggerLists has all triggers of the traces that have more than one.
+	// triggerLists has all triggers of the traces that have had more than one.
 	triggerLists map[model.TraceID][]model.Trigger
 	sources      sourceTable
-	// ages has the positive values of PendingTrace.Age. A snapshot does not have them.
-	ages map[model.TraceID]time.Duration
 }
 
 func newPendingSet() *pendingSet {
-	return &pendingSet{newPendingTable(), map[model.TraceID][]model.Trigger{}, newSourceTable(), map[model.TraceID]time.Duration{}}
+	return &pendingSet{newPendingTable(), map[model.TraceID][]model.Trigger{}, newSourceTable()}
 }
 
 func (p *pendingSet) applySubmissions(submissions []Submission, triggerIndex uint64, now time.Duration, finishedBefore int64) {
-	rank, wasInserted := -1, false
 	forEachPrefetched(&p.entries, submissions, func(s *Submission) model.TraceID { return s.TraceID }, func(s *Submission, hash uint32) {
-		rank++
-		if age := getMarkedAge(submissions, rank); age != 0 {
-			if wasInserted {
-				p.ages[s.TraceID] = age
-			}
-			return
-		}
 		index, found := p.entries.findSlot(s.TraceID, hash)
-		if wasInserted = !found; !found {
-			p.entries.insertEntry(index, pendingEntry{hash, p.sources.addReference(s.Trigger), s.TraceID, triggerIndex, now, s.Trigger.AcceptedAtUnixMicro, now, finishedBefore})
+		if !found {
+			p.insertEntry(index, hash, s, triggerIndex, now, finishedBefore)
 			return
 		}
-		delete(p.ages, s.TraceID)
 		entry := &p.entries.slots[index]
-		if entry.triggerIndex = triggerIndex; s.Trigger.Name != "" {
+		entry.triggerIndex = triggerIndex
+		if s.Trigger.Name != "" {
 			entry.triggeredAt = now
 		}
 		triggers := p.triggerLists[s.TraceID]
 		if triggers == nil {
 			triggers = p.appendTriggers(nil, entry)
 		}
-		if triggers = model.MergeTrigger(triggers, s.Trigger); len(triggers) > 1 {
-			p.triggerLists[s.TraceID] = triggers
+		p.triggerLists[s.TraceID] = model.MergeTrigger(triggers, s.Trigger)
+	})
+}
+
+// applyMarkers changes nothing for a trace that is pending. Any completion ends a marker.
+func (p *pendingSet) applyMarkers(ids []model.TraceID, now time.Duration, finishedBefore int64) {
+	forEachPrefetched(&p.entries, ids, func(id *model.TraceID) model.TraceID { return *id }, func(id *model.TraceID, hash uint32) {
+		if index, found := p.entries.findSlot(*id, hash); !found {
+			p.insertEntry(index, hash, &Submission{TraceID: *id}, 0, now, finishedBefore)
 		}
+	})
+}
+
+func (p *pendingSet) insertEntry(index int, hash uint32, first *Submission, triggerIndex uint64, now time.Duration, finishedBefore int64) {
+	p.entries.insertEntry(index, pendingEntry{
+		hash: hash, sourceIndex: p.sources.addReference(first.Trigger), id: first.TraceID, triggerIndex: triggerIndex, triggeredAt: now,
+		acceptedAtUnixMicro: first.Trigger.AcceptedAtUnixMicro, triggerID: first.Trigger.ID, pendingSince: now, finishedBefore: finishedBefore,
 	})
 }
 
@@ -63,7 +67,7 @@ func (p *pendingSet) appendTriggers(dst []model.Trigger, entry *pendingEntry) []
 		return append(dst, triggers...)
 	}
 	trigger := p.sources.sources[entry.sourceIndex].Trigger
-	trigger.AcceptedAtUnixMicro = entry.acceptedAtUnixMicro
+	trigger.AcceptedAtUnixMicro, trigger.ID = entry.acceptedAtUnixMicro, entry.triggerID
 	return append(dst, trigger)
 }
 
@@ -73,7 +77,6 @@ func (p *pendingSet) applyCompletions(completions []Completion) {
 			p.sources.removeReference(p.entries.slots[index].sourceIndex)
 			p.entries.removeEntry(index)
 			delete(p.triggerLists, c.TraceID)
-			delete(p.ages, c.TraceID)
 		} else if found {
 			entry := &p.entries.slots[index]
 			entry.pendingSince, entry.finishedBefore = entry.triggeredAt, math.MaxInt64
@@ -85,7 +88,7 @@ func (p *pendingSet) applyCompletions(completions []Completion) {
 		for entry := range p.entries.iterateEntries() {
 			entry.sourceIndex = sources.addReference(p.sources.sources[entry.sourceIndex].Trigger)
 		}
-		p.triggerLists, p.sources, p.ages = maps.Collect(maps.All(p.triggerLists)), sources, maps.Collect(maps.All(p.ages))
+		p.triggerLists, p.sources = maps.Collect(maps.All(p.triggerLists)), sources
 	}
 }
 
@@ -117,19 +120,19 @@ func (p *pendingSet) appendSnapshot(dst []byte) []byte {
 	return dst
 }
 
-func readPendingSet(reader *codec.Reader) *pendingSet {
+func readPendingSet(reader *codec.Reader, hasTriggerIDs bool) *pendingSet {
 	p := newPendingSet()
 	var previous model.Trigger
 	for range reader.ReadCount(len(model.TraceID{})) {
 		id, triggerIndex, triggeredAt := reader.ReadTraceID(), reader.ReadUvarint(), reader.ReadDuration()
 		for range reader.ReadCount(1) {
-			p.applySubmissions([]Submission{{id, readTrigger(reader, &previous)}}, triggerIndex, triggeredAt, math.MaxInt64)
+			p.applySubmissions([]Submission{{id, readTrigger(reader, &previous, hasTriggerIDs)}}, triggerIndex, triggeredAt, math.MaxInt64)
 		}
 	}
 	return p
 }
 
-// sourceTable numbers the distinct triggers that are in use, disregarding their acceptance times.
+// sourceTable numbers the distinct triggers that are in use, disregarding their acceptance times and IDs.
 type sourceTable struct {
 	sources     []source
 	indexes     map[model.Trigger]uint32
@@ -144,7 +147,7 @@ type source struct {
 func newSourceTable() sourceTable { return sourceTable{indexes: map[model.Trigger]uint32{}} }
 
 func (t *sourceTable) addReference(trigger model.Trigger) uint32 {
-	trigger.AcceptedAtUnixMicro = 0
+	trigger.AcceptedAtUnixMicro, trigger.ID = 0, 0
 	index, found := t.indexes[trigger]
 	if !found {
 		if last := len(t.freeIndexes) - 1; last >= 0 {

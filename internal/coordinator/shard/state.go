@@ -1,7 +1,7 @@
-// Package shard is the replicated state of one shard: the pending triggers, the trigger feed and its coverage, beside the store's
+// Package shard is the replicated state of one shard: the pending triggers, the trigger feed and the coverage log, beside the store's
 // segment catalog (docs/formats/shard.md). It reads no clock and performs no I/O.
 //
-// Invariant: a trace is pending from its first submission until a completion names the index of its latest
+// Invariant: a trace is pending from its first submission or marker until a completion names the index of its latest
 // submission. The catalog change of that command is applied first, so a reader that finds a trace not pending and
 // then reads the store sees the finishing revision.
 //
@@ -10,6 +10,8 @@
 package shard
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,6 +21,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
 )
 
 // Catalog is the store's part of the replicated state.
@@ -26,6 +30,8 @@ type Catalog interface {
 	Apply(index, term uint64, command []byte)
 	Snapshot() ([]byte, error)
 	Restore(snapshot []byte) error
+	// GetStartPosition returns the position in the store's log below which every revision has expired.
+	GetStartPosition() int64
 	// GetEndPosition returns the position in the store's log that follows every committed revision.
 	GetEndPosition() int64
 }
@@ -33,59 +39,61 @@ type Catalog interface {
 // PendingTrace is a trace with unfinished triggers.
 type PendingTrace struct {
 	TraceID      model.TraceID
-	TriggerIndex uint64 // The Raft index of the latest submission.
+	TriggerIndex uint64 // The Raft index of the latest submission, or zero for a marker.
 	// TriggeredAt is the shard time of the latest named submission, or of the first submission if none has a name.
 	TriggeredAt time.Duration
 	Triggers    []model.Trigger
 	// PendingSince is the shard time of the oldest unfinished submission. A completion of only some submissions
 	// raises it to TriggeredAt.
 	PendingSince time.Duration
-	// Age is the time from the first attempt to TriggeredAt if the only submission is a resubmitted trigger, and otherwise zero.
-	Age time.Duration
 }
 
 // State is written by one goroutine, in log order, and read by any.
 type State struct {
 	catalog   Catalog
 	shardTime atomic.Int64 // The event loop reads it on each tick, and must not wait for Apply.
-	// endPosition is the last result of Catalog.GetEndPosition. Only the writer uses it.
-	endPosition int64
+	// stored holds the last positions of the catalog. Only the writer uses it.
+	stored coverage.Range
 
-	mutex    sync.RWMutex
-	pending  *pendingSet
-	feed     *feed.Log
-	coverage []byte
-	keys     model.FeedKeys // Reused by Apply.
+	mutex       sync.RWMutex
+	pending     *pendingSet
+	feed        *feed.Log
+	fleetRecord []byte
+	coverage    *coverage.Log
+	keys        model.FeedKeys // Reused by Apply.
 }
 
 // NewState returns the state before the first log entry.
 func NewState(catalog Catalog) *State {
-	return &State{catalog: catalog, pending: newPendingSet(), feed: new(feed.Log)}
+	return &State{catalog: catalog, pending: newPendingSet(), feed: new(feed.Log), coverage: new(coverage.Log)}
 }
 
 // Apply applies the committed command at index.
 func (s *State) Apply(index, term uint64, command *Command) {
 	if len(command.StoreCommand) > 0 {
 		s.catalog.Apply(index, term, command.StoreCommand)
-		s.endPosition = s.catalog.GetEndPosition()
+		s.stored = coverage.Range{Start: s.catalog.GetStartPosition(), End: s.catalog.GetEndPosition()}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := max(s.GetTime(), command.Time)
-	if s.shardTime.Store(int64(now)); len(command.Coverage) > 0 {
-		s.coverage = slices.Clone(command.Coverage)
+	s.shardTime.Store(int64(now))
+	if len(command.FleetRecord) > 0 {
+		s.fleetRecord = slices.Clone(command.FleetRecord)
 	}
 	s.keys = s.keys[:0]
 	for rank := range command.Submissions {
-		if getMarkedAge(command.Submissions, rank) == 0 {
-			s.keys = s.keys.Append(command.Submissions[rank].TraceID.FeedKey())
-		}
+		s.keys = s.keys.Append(command.Submissions[rank].TraceID.FeedKey())
 	}
 	if len(s.keys) > 0 {
 		s.feed.Append(index, now, s.keys)
 	}
-	s.pending.applySubmissions(command.Submissions, index, now, s.endPosition)
+	s.pending.applySubmissions(command.Submissions, index, now, s.stored.End)
 	s.pending.applyCompletions(command.Completions)
+	s.pending.applyMarkers(command.Markers, now, s.stored.End)
+	if command.Coverage != nil {
+		s.coverage = s.coverage.Apply(now, s.stored, command.Coverage)
+	}
 }
 
 // GetTime returns the shard time of the latest command.
@@ -98,21 +106,33 @@ func (s *State) GetFeed() *feed.Log {
 	return s.feed
 }
 
-// GetCoverage returns the last Command.Coverage, which the caller must not modify.
-func (s *State) GetCoverage() []byte {
+// GetFleetRecord returns the last Command.FleetRecord, which the caller must not modify.
+func (s *State) GetFleetRecord() []byte {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.fleetRecord
+}
+
+// GetCoverage returns the current version of the coverage log.
+func (s *State) GetCoverage() *coverage.Log {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.coverage
 }
 
 // GetTriggers returns the unfinished triggers of a trace.
-func (s *State) GetTriggers(id model.TraceID) []model.Trigger {
+func (s *State) GetTriggers(id model.TraceID) []model.Trigger { return s.GetTraceState(id).Triggers }
+
+// GetTraceState returns what the status of a trace depends on, besides its last revision.
+func (s *State) GetTraceState(id model.TraceID) status.State {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	state := status.State{Log: s.coverage}
 	if index, found := s.pending.entries.findSlot(id, s.pending.entries.hashID(id)); found {
-		return s.pending.appendTriggers(nil, &s.pending.entries.slots[index])
+		entry := &s.pending.entries.slots[index]
+		state.Triggers, state.PendingSince = s.pending.appendTriggers(nil, entry), entry.pendingSince
 	}
-	return nil
+	return state
 }
 
 // CountPending returns the number of traces with unfinished triggers.
@@ -128,11 +148,13 @@ func (s *State) ListPending() []PendingTrace {
 	traces := make([]PendingTrace, 0, s.pending.entries.count)
 	for entry := range s.pending.entries.iterateEntries() {
 		traces = append(traces, PendingTrace{
-			entry.id, entry.triggerIndex, entry.triggeredAt, s.pending.appendTriggers(nil, entry), entry.pendingSince, s.pending.ages[entry.id],
+			entry.id, entry.triggerIndex, entry.triggeredAt, s.pending.appendTriggers(nil, entry), entry.pendingSince,
 		})
 	}
 	s.mutex.RUnlock()
-	slices.SortFunc(traces, func(a, b PendingTrace) int { return int(a.TriggerIndex - b.TriggerIndex) })
+	slices.SortFunc(traces, func(a, b PendingTrace) int {
+		return cmp.Or(cmp.Compare(a.TriggerIndex, b.TriggerIndex), bytes.Compare(a.TraceID[:], b.TraceID[:]))
+	})
 	return traces
 }
 
@@ -169,10 +191,11 @@ func (s *State) Snapshot() ([]byte, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	const typicalPendingBytes = 96 // With its share of the feed.
-	dst := make([]byte, 0, len(catalog)+len(s.coverage)+typicalPendingBytes*s.pending.entries.count)
+	dst := make([]byte, 0, len(catalog)+len(s.fleetRecord)+typicalPendingBytes*s.pending.entries.count)
 	dst = codec.AppendBytes(codec.AppendDuration(append(dst, snapshotVersion), s.GetTime()), catalog)
 	dst = s.pending.appendSnapshot(dst)
-	return codec.AppendBytes(s.feed.AppendSnapshot(dst), s.coverage), nil
+	dst = codec.AppendBytes(s.feed.AppendSnapshot(dst), s.fleetRecord)
+	return codec.AppendBytes(dst, s.coverage.Encode()), nil
 }
 
 // Restore replaces the state with a result of Snapshot.
@@ -183,25 +206,29 @@ func (s *State) Restore(snapshot []byte) error {
 		return err
 	}
 	shardTime, catalog := reader.ReadDuration(), reader.ReadBytes()
-	pending := readPendingSet(&reader)
+	pending := readPendingSet(&reader, version >= 4)
 	log := new(feed.Log)
 	if version >= 2 {
-		log = feed.ReadLog(&reader)
+		log = feed.ReadLog(&reader, version >= 4)
 	}
-	var coverage []byte
+	var fleetRecord, encodedCoverage []byte
 	if version >= 3 {
-		coverage = slices.Clone(reader.ReadBytes())
+		fleetRecord = slices.Clone(reader.ReadBytes())
 	}
-	if err := reader.Finish(); err != nil {
+	if version >= 4 {
+		encodedCoverage = reader.ReadBytes()
+	}
+	coverageLog, err := coverage.DecodeLog(encodedCoverage)
+	if err := cmp.Or(reader.Finish(), err); err != nil {
 		return fmt.Errorf("decode shard snapshot of %d bytes: %w", len(snapshot), err)
 	}
 	if err := s.catalog.Restore(catalog); err != nil {
 		return fmt.Errorf("restore segment catalog: %w", err)
 	}
-	s.endPosition = s.catalog.GetEndPosition()
+	s.stored = coverage.Range{Start: s.catalog.GetStartPosition(), End: s.catalog.GetEndPosition()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.shardTime.Store(int64(shardTime))
-	s.pending, s.feed, s.coverage = pending, log, coverage
+	s.pending, s.feed, s.fleetRecord, s.coverage = pending, log, fleetRecord, coverageLog
 	return nil
 }

@@ -8,7 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // logCatalog is a catalog whose state is the concatenation of its commands.
@@ -16,6 +20,7 @@ type logCatalog struct{ commands string }
 
 func (c *logCatalog) Apply(_, _ uint64, command []byte) { c.commands += string(command) }
 func (c *logCatalog) Snapshot() ([]byte, error)         { return []byte(c.commands), nil }
+func (*logCatalog) GetStartPosition() int64             { return 0 }
 func (c *logCatalog) GetEndPosition() int64             { return int64(len(c.commands)) }
 func (c *logCatalog) Restore(snapshot []byte) error     { c.commands = string(snapshot); return nil }
 
@@ -46,6 +51,23 @@ func TestCompletionLeavesLaterTriggerPending(t *testing.T) {
 	}
 }
 
+// A marker may be taken before a submission commits, and follow it in the log.
+func TestMarkerKeepsATracePendingAndItsCoverageUnchanged(t *testing.T) {
+	state, id := NewState(&logCatalog{}), model.TraceID{1}
+	applyEncoded(t, state, 1, Command{Time: time.Second, Markers: []model.TraceID{id}, Coverage: &coverage.Update{Watermark: coverage.Watermark{Time: time.Second}}})
+	require.Equal(t, []model.Trigger{{}}, state.GetTriggers(id))
+	require.Zero(t, state.GetFeed().GetPosition())
+	pending := state.GetTraceState(id)
+	require.Equal(t, manifest.EmptyProof, pending.Log.GetView(pending.PendingSince).GetWatermark().Proof)
+
+	applyEncoded(t, state, 2, Command{Submissions: []Submission{newSubmission(1, "slow", "a")}})
+	applyEncoded(t, state, 3, Command{Markers: []model.TraceID{id}})
+	applyEncoded(t, state, 4, Command{Completions: []Completion{{id, 1}}})
+	require.NotEmpty(t, state.GetTriggers(id))
+	applyEncoded(t, state, 5, Command{Completions: []Completion{{id, 2}}})
+	require.Empty(t, state.GetTriggers(id))
+}
+
 func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 	state := NewState(&logCatalog{})
 	first, second, added := newSubmission(1, "slow", "a"), newSubmission(2, "slow", "a"), newSubmission(2, "error", "coordinator")
@@ -53,7 +75,8 @@ func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 	applyEncoded(t, state, 2, Command{Time: 2 * time.Second, Submissions: []Submission{added}})
 	reopening := newSubmission(1, "", "b")
 	applyEncoded(t, state, 3, Command{Time: 3 * time.Second, Submissions: []Submission{reopening}})
-	applyEncoded(t, state, 4, Command{StoreCommand: []byte("segment")})
+	silence := coverage.Silence{Host: "b", IsListed: true, Exceptions: []manifest.Exception{{Host: "b", Reason: model.ReasonUnreachable, To: manifest.MaxTime}}}
+	applyEncoded(t, state, 4, Command{StoreCommand: []byte("segment"), Coverage: &coverage.Update{Silences: []coverage.Silence{silence}}})
 	snapshot, err := state.Snapshot()
 	if err != nil {
 		t.Fatal(err)
@@ -65,8 +88,8 @@ func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := []PendingTrace{
-		{second.TraceID, 2, 2 * time.Second, []model.Trigger{second.Trigger, added.Trigger}, time.Second, 0},
-		{first.TraceID, 3, time.Second, []model.Trigger{first.Trigger, reopening.Trigger}, time.Second, 0},
+		{second.TraceID, 2, 2 * time.Second, []model.Trigger{second.Trigger, added.Trigger}, time.Second},
+		{first.TraceID, 3, time.Second, []model.Trigger{first.Trigger, reopening.Trigger}, time.Second},
 	}
 	if actual := restored.ListPending(); !reflect.DeepEqual(actual, expected) || catalog.commands != "segment" {
 		t.Errorf("restored %v with catalog %q, expected %v", actual, catalog.commands, expected)
@@ -74,8 +97,9 @@ func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 	if actual := restored.GetTime(); actual != 3*time.Second {
 		t.Errorf("shard time is %v, expected 3s", actual)
 	}
+	require.Equal(t, state.GetCoverage(), restored.GetCoverage())
 	snapshot[0]++
-	if err := restored.Restore(snapshot); err == nil || !strings.Contains(err.Error(), "version is 4") {
+	if err := restored.Restore(snapshot); err == nil || !strings.Contains(err.Error(), "version is 5") {
 		t.Errorf("error is %v, expected it to name the version", err)
 	}
 }
@@ -111,7 +135,10 @@ func TestPendingTriggersEqualThoseOfAPlainMap(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add((&Command{1, time.Second, []Submission{newSubmission(1, "slow", "a")}, []byte("s"), []Completion{{model.TraceID{2}, 3}}, []byte("c")}).Encode())
+	f.Add((&Command{
+		Sequence: 1, Time: time.Second, Submissions: []Submission{newSubmission(1, "slow", "a")}, StoreCommand: []byte("s"),
+		Completions: []Completion{{model.TraceID{2}, 3}}, Markers: []model.TraceID{{4}}, FleetRecord: []byte("c"), Coverage: new(coverage.Update),
+	}).Encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_ = NewState(&logCatalog{}).Restore(input)
 		var expected, actual Command

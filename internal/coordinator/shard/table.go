@@ -24,6 +24,7 @@ type pendingEntry struct {
 	triggerIndex        uint64
 	triggeredAt         time.Duration
 	acceptedAtUnixMicro int64
+	triggerID           model.TriggerID
 	pendingSince        time.Duration
 	// finishedBefore is model.PendingHistory.FinishedBefore. It is local to the replica: a snapshot does not have it.
 	finishedBefore int64

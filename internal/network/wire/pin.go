@@ -26,22 +26,6 @@ func appendAge(dst []byte, age time.Duration) []byte {
 
 func readAge(reader *codec.Reader) time.Duration { return decodeAge(reader.ReadUvarint()) }
 
-// appendOptionalAge appends a last field of a message, unless age is zero.
-func appendOptionalAge(dst []byte, age time.Duration) []byte {
-	if age <= 0 {
-		return dst
-	}
-	return codec.AppendBytes(dst, appendAge(nil, age))
-}
-
-func readOptionalAge(reader *codec.Reader) time.Duration {
-	if !reader.HasMore() {
-		return 0
-	}
-	field := codec.NewReader(reader.ReadBytes())
-	return readAge(&field)
-}
-
 // PeekTraceID returns the trace ID that starts the body of a trigger request, pin request, report or release.
 // It is zero if the body is too short.
 func PeekTraceID(body []byte) model.TraceID {

@@ -14,7 +14,7 @@ func AppendTriggerRequest(dst []byte, request *model.TriggerRequest) []byte {
 	dst = binary.AppendUvarint(dst, request.RequestID)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(request.ID))
 	dst = codec.AppendBytes(dst, request.Name)
-	return endMessage(appendOptionalAge(codec.AppendBytes(dst, request.Service), request.Age), bodyOffset)
+	return endMessage(binary.AppendUvarint(codec.AppendBytes(dst, request.Service), uint64(request.Weight)), bodyOffset)
 }
 
 // DecodeTriggerRequest decodes the body of a TypeTriggerRequest message.
@@ -25,7 +25,7 @@ func DecodeTriggerRequest(body []byte, request *model.TriggerRequest) error {
 	request.ID = model.TriggerID(reader.ReadFixed64())
 	reader.ReadStringInto(&request.Name)
 	reader.ReadStringInto(&request.Service)
-	request.Age = readOptionalAge(&reader)
+	request.Weight = reader.ReadUvarint32()
 	return finishMessage(&reader)
 }
 

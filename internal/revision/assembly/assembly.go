@@ -1,4 +1,5 @@
-// Package assembly turns the stored revisions and pending triggers of a trace into the trace that users read.
+// Package assembly turns the stored revisions and pending triggers of a trace into the trace that users read. Package status has
+// judged the last revision.
 //
 // Revisions may repeat spans. Two spans are duplicates if their content, resource and scope are equal apart from
 // redacted values; the first is kept and counted for its host. Spans that only share a span ID are both kept, except that
@@ -6,6 +7,7 @@
 package assembly
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,15 +97,15 @@ func (a *Assembler) buildTrace(ctx context.Context, id model.TraceID, stored mod
 
 // mergeRevisions sets hosts and parts, and returns what the manifests and headers say.
 func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, error) {
-	latest, header := manifest.Manifest{Evidence: manifest.EvidenceInferred}, model.TraceHeader{}
-	// A traversal that meets no host of an earlier one starts again at revision 1 and lists only its own triggers.
+	latest, header := manifest.Manifest{Status: model.StatusCollecting, Evidence: manifest.EvidenceInferred}, model.TraceHeader{}
+	// A collection of an earlier release that met no host of another one started again at revision 1, with only its own triggers.
 	var triggers []model.Trigger
-	var firstFinishedAt time.Time
-	var finished finishedRevision
+	var firstFinishedAt, watchedUntil int64
 	a.spanCounts = a.spanCounts[:0]
-	for index, revision := range stored.Revisions {
+	for index := range stored.Revisions {
+		revision := &stored.Revisions[index]
 		var err error
-		if latest, err = manifest.Decode(revision.Manifest); err == nil {
+		if latest, err = manifest.Read(revision); err == nil {
 			err = a.addParts(latest.Hosts, revision.Data)
 		}
 		if err != nil {
@@ -111,33 +113,25 @@ func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, err
 		}
 		earlierTriggerCount := len(triggers)
 		triggers, header = mergeTriggers(triggers, latest.Triggers), revision.Header
-		if latest.Status == model.StatusCollecting {
-			firstFinishedAt = time.Time{}
-		} else if firstFinishedAt.IsZero() || len(triggers) > earlierTriggerCount {
-			firstFinishedAt = convertTime(latest.StoredAtUnixMicro)
-		}
-		if latest.Status != model.StatusCollecting {
-			// A revision in a storm promises less than an earlier one, whose key stays reserved.
-			latest.WatchedUntilUnixMicro = max(latest.WatchedUntilUnixMicro, finished.WatchedUntilUnixMicro)
-			finished = finishedRevision{latest, index, firstFinishedAt}
+		watchedUntil = max(watchedUntil, latest.WatchedUntilUnixMicro)
+		if latest.Status == model.StatusCollecting || latest.IsLive {
+			firstFinishedAt = 0
+		} else if firstFinishedAt == 0 || len(triggers) > earlierTriggerCount {
+			firstFinishedAt = getFinishTime(&latest)
 		}
 	}
-	revisionCount := len(stored.Revisions)
-	if latest.Status == model.StatusCollecting && len(stored.Pending) > 0 && wasStillActive(&finished.Manifest) {
-		finished.Evidence, finished.Warnings = latest.Evidence, latest.Warnings
-		latest, stored.Revisions, firstFinishedAt = finished.Manifest, stored.Revisions[:finished.index+1], finished.firstFinishedAt
+	if latest.IsLive { // It has not been judged, so nothing is proved.
+		latest.Status = model.StatusCollecting
 	}
-	trace, err := describeTrace(&latest, &stored)
-	if err != nil {
-		return nil, fmt.Errorf("%w: revision %d: %w", ErrDamaged, header.Revision, err)
-	}
+	latest.WatchedUntilUnixMicro = watchedUntil
+	trace := describeTrace(&latest, header.SpanCount)
 	if !trace.FinishedAt.IsZero() {
-		trace.FirstFinishedAt = firstFinishedAt
+		trace.FirstFinishedAt = convertTime(cmp.Or(latest.FirstFinishedAtUnixMicro, firstFinishedAt))
 	}
 	trace.Triggers = convertTriggers(mergeTriggers(triggers, stored.Pending))
 	trace.TriggersTruncated = model.MayOmitTriggers(len(trace.Triggers))
 	trace.RootService, trace.RootName = header.GetRoot()
-	trace.Revision, trace.Hosts, trace.DurationMS = revisionCount, a.hosts, getMilliseconds(&header)
+	trace.Revision, trace.Hosts, trace.DurationMS = len(stored.Revisions), a.hosts, getMilliseconds(&header)
 	return trace, nil
 }
 
@@ -192,7 +186,7 @@ func mergeTriggers(merged, added []model.Trigger) []model.Trigger {
 func convertTriggers(stored []model.Trigger) []client.Trigger {
 	triggers := make([]client.Trigger, len(stored))
 	for index, trigger := range stored {
-		triggers[index] = client.Trigger{Name: trigger.Name, Host: trigger.Host, AcceptedAt: convertTime(trigger.AcceptedAtUnixMicro)}
+		triggers[index] = client.Trigger{Name: trigger.Name, Host: trigger.Host, AcceptedAt: convertTime(trigger.AcceptedAtUnixMicro), Weight: trigger.Weight}
 	}
 	return triggers
 }

@@ -16,7 +16,7 @@ func findHost(hosts []manifest.Host, name string) int {
 // base.Data stay valid. After an error, base is unchanged.
 func combineHeads(base *model.Revision, others []model.Revision) error {
 	result := *base
-	combined, err := manifest.Decode(base.Manifest)
+	combined, err := manifest.Read(base)
 	for index := 0; index < len(others) && err == nil; index++ {
 		err = addManifest(&combined, &others[index])
 		addHeader(&result.Header, &others[index].Header)
@@ -27,10 +27,9 @@ func combineHeads(base *model.Revision, others []model.Revision) error {
 	if result.Header.HostCount = uint32(len(combined.Hosts)); result.Header.SpanCount > 0 {
 		combined.Gaps = slices.DeleteFunc(combined.Gaps, func(gap manifest.Missing) bool { return gap.Reason == model.ReasonNotFound && !gap.Confirmed })
 	}
-	if err = encodeManifest(&result, &combined); err == nil {
-		*base = result
-	}
-	return err
+	encodeManifest(&result, &combined)
+	*base = result
+	return nil
 }
 
 type term struct {
@@ -74,12 +73,11 @@ func isDerivedFromSpans(stored *manifest.Manifest, entry manifest.Missing) bool 
 }
 
 func addManifest(combined *manifest.Manifest, revision *model.Revision) error {
-	added, err := manifest.Decode(revision.Manifest)
+	added, err := manifest.Read(revision)
 	if err != nil {
 		return err
 	}
-	entries, err := added.ListMissing(revision.Shared)
-	for _, entry := range entries {
+	for _, entry := range added.ListMissing() {
 		if !isDerivedFromSpans(&added, entry) {
 			entry = entry.MarkPermanent() // A leader continues with the calls and the period of combined only.
 		}
@@ -105,5 +103,5 @@ func addManifest(combined *manifest.Manifest, revision *model.Revision) error {
 		}
 	}
 	combined.Broadcast, combined.Warnings = combined.Broadcast || added.Broadcast, append(combined.Warnings, added.Warnings...)
-	return err
+	return nil
 }

@@ -5,22 +5,23 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
-// The detail of a gap with model.ReasonStorageLost says what ends the loss, so stored data depends on these texts. A loss
-// with any other detail concerns one copy of one revision, and ends with an intact copy of that revision.
-const (
-	// LostSegmentDetail says that a whole revision may be absent. Only a backup that covers the segment ends that loss.
-	LostSegmentDetail = "a lost segment may have held a revision of this trace"
-	// unfinishedDetail ends with the revision that followed in the source cluster.
-	unfinishedDetail = "the backup was taken while this trace was being collected"
-	// inheritedDetail repeats the losses of earlier revisions, and ends with them. So does partialRepairDetail, which
-	// earlier releases wrote.
-	inheritedDetail     = "spans of an earlier revision of this trace are, or may be, lost"
-	partialRepairDetail = "the backup lacks lost spans of this trace"
-)
+// The cause of a gap with model.ReasonStorageLost says what ends the loss:
+//
+//   - manifest.CauseLostSegment says that a whole revision may be absent. Only a backup that covers the segment ends it.
+//   - manifest.CauseUnfinishedBackup ends with the revision that followed in the source cluster.
+//   - manifest.CauseEarlierStorageLoss repeats the losses of earlier revisions, and ends with them.
+//   - Any other concerns one copy of one revision, and ends with an intact copy of that revision.
+
+// storageHost is the host of every such gap.
+const storageHost = "store"
+
+// encodedStorageHost is in every encoded manifest with such a gap, in all versions.
+var encodedStorageHost = codec.AppendBytes(nil, storageHost)
 
 // Loss is the certainty that stored spans are lost.
 type Loss uint8
@@ -55,18 +56,18 @@ func isStorageGap(gap manifest.Missing) bool { return gap.Reason == model.Reason
 func findLosses(revisions ...model.Revision) (set lossSet) {
 	for index := range revisions {
 		revision := &revisions[index]
-		if revision.Header.Status == model.StatusComplete || !bytes.Contains(revision.Manifest, []byte(model.ReasonStorageLost)) {
+		if revision.Header.Status == model.StatusComplete || !bytes.Contains(revision.Manifest, encodedStorageHost) {
 			continue
 		}
 		stored, _ := manifest.Decode(revision.Manifest) // Package assembly reports a damaged manifest.
 		for _, gap := range stored.Gaps {
 			field := &set.data
-			switch gap.Detail {
-			case LostSegmentDetail:
+			switch gap.Cause {
+			case manifest.CauseLostSegment:
 				field = &set.segment
-			case unfinishedDetail:
+			case manifest.CauseUnfinishedBackup:
 				field = &set.unfinished
-			case inheritedDetail, partialRepairDetail:
+			case manifest.CauseEarlierStorageLoss:
 				field = &set.inherited
 			}
 			*field = max(*field, NewLoss(isStorageGap(gap), gap.Confirmed))
@@ -80,60 +81,52 @@ func HasStorageLoss(revisions ...model.Revision) bool {
 	return findLosses(revisions...).getHighest() != NoLoss
 }
 
-// HasLostSegment reports whether the revision has a gap with LostSegmentDetail.
+// HasLostSegment reports whether the revision has a gap with manifest.CauseLostSegment.
 func HasLostSegment(revision *model.Revision) bool { return findLosses(*revision).segment != NoLoss }
 
 // editGaps replaces the revision's gaps by the result of edit, and derives the status of a finished revision again.
 func editGaps(revision *model.Revision, edit func([]manifest.Missing) []manifest.Missing) error {
-	stored, err := manifest.Decode(revision.Manifest)
-	if err == nil {
-		stored.Gaps = edit(stored.Gaps)
-		err = encodeManifest(revision, &stored)
-	}
+	stored, err := manifest.Read(revision)
 	if err != nil {
 		return fmt.Errorf("read trace %s: %w", revision.Header.TraceID, err)
 	}
+	stored.Gaps = edit(stored.Gaps)
+	encodeManifest(revision, &stored)
 	return nil
 }
 
 // encodeManifest derives the status from stored.Gaps, unless both stored and the header of revision are collecting.
-func encodeManifest(revision *model.Revision, stored *manifest.Manifest) error {
+func encodeManifest(revision *model.Revision, stored *manifest.Manifest) {
 	if revision.Header.Status != model.StatusCollecting || stored.Status != model.StatusCollecting {
-		exceptions, err := manifest.DecodeExceptions(revision.Shared)
-		if err != nil {
-			return err
-		}
-		stored.Facts.HasGap = len(stored.Gaps) > 0
-		stored.Status = stored.Facts.ComputeStatus(exceptions)
+		stored.Status = stored.ComputeStatus()
 	}
-	revision.Manifest, revision.Header.Status, revision.Header.ConfirmedLoss = stored.Append(nil), stored.Status, stored.HasConfirmedLoss()
-	return nil
+	stored.Write(revision)
 }
 
-func newStorageGap(loss Loss, detail string) manifest.Missing {
-	return manifest.Missing{Host: "store", Reason: model.ReasonStorageLost, Confirmed: loss == ConfirmedLoss, Detail: detail}
+func newStorageGap(loss Loss, cause manifest.Cause) manifest.Missing {
+	return manifest.Missing{Host: storageHost, Reason: model.ReasonStorageLost, Confirmed: loss == ConfirmedLoss, Cause: cause}
 }
 
 // MarkStorageLoss makes a revision say that stored spans are, or may be, lost. A collecting revision keeps its status.
-func MarkStorageLoss(revision *model.Revision, loss Loss, detail string) error {
+func MarkStorageLoss(revision *model.Revision, loss Loss, cause manifest.Cause) error {
 	if loss == NoLoss {
 		return nil
 	}
 	return editGaps(revision, func(gaps []manifest.Missing) []manifest.Missing {
 		gaps = slices.DeleteFunc(gaps, func(gap manifest.Missing) bool {
-			isReplaced := isStorageGap(gap) && (gap.Detail == detail || gap.Detail == inheritedDetail && detail == LostSegmentDetail)
+			isReplaced := isStorageGap(gap) && (gap.Cause == cause || gap.Cause == manifest.CauseEarlierStorageLoss && cause == manifest.CauseLostSegment)
 			loss = max(loss, NewLoss(isReplaced, gap.Confirmed))
 			return isReplaced
 		})
-		return append(gaps, newStorageGap(loss, detail))
+		return append(gaps, newStorageGap(loss, cause))
 	})
 }
 
 // CreateLostRevision returns the only revision of a trace whose revisions were all in lost segments. Its number is 0.
 func CreateLostRevision(id model.TraceID, writtenAtUnixMicro int64) model.Revision {
 	stored := manifest.Manifest{
-		Status: model.StatusIncomplete, StoredAtUnixMicro: writtenAtUnixMicro, Facts: manifest.Facts{HasGap: true},
-		Evidence: manifest.EvidenceInferred, Gaps: []manifest.Missing{newStorageGap(ConfirmedLoss, LostSegmentDetail)},
+		Status: model.StatusIncomplete, StoredAtUnixMicro: writtenAtUnixMicro,
+		Evidence: manifest.EvidenceInferred, Gaps: []manifest.Missing{newStorageGap(ConfirmedLoss, manifest.CauseLostSegment)},
 	}
 	header := model.TraceHeader{TraceID: id, Status: stored.Status, ConfirmedLoss: true, Gap: model.GapConfirmed, AcceptedAtUnixMicro: writtenAtUnixMicro}
 	return model.Revision{Header: header, Manifest: stored.Append(nil)}
@@ -142,12 +135,12 @@ func CreateLostRevision(id model.TraceID, writtenAtUnixMicro int64) model.Revisi
 // MarkInheritedLoss converts the storage losses that a leader has copied into a new revision to one inherited loss, so that
 // they end with their originals. It reports whether it changed revision.
 func MarkInheritedLoss(revision *model.Revision) bool {
-	set, detail := findLosses(*revision), inheritedDetail
+	set, cause := findLosses(*revision), manifest.CauseEarlierStorageLoss
 	if set.segment != NoLoss { // No earlier revision may be left to record it.
-		detail = LostSegmentDetail
+		cause = manifest.CauseLostSegment
 	}
 	return set.getHighest() != NoLoss && editGaps(revision, func(gaps []manifest.Missing) []manifest.Missing {
-		return append(slices.DeleteFunc(gaps, isStorageGap), newStorageGap(set.getHighest(), detail))
+		return append(slices.DeleteFunc(gaps, isStorageGap), newStorageGap(set.getHighest(), cause))
 	}) == nil
 }
 
@@ -155,7 +148,7 @@ func MarkInheritedLoss(revision *model.Revision) bool {
 func propagateLoss(revisions []model.Revision) error {
 	last := len(revisions) - 1
 	if loss := findLosses(revisions[:last]...).getHighest(); loss != NoLoss && loss > findLosses(revisions[last]).getHighest() {
-		return MarkStorageLoss(&revisions[last], loss, inheritedDetail)
+		return MarkStorageLoss(&revisions[last], loss, manifest.CauseEarlierStorageLoss)
 	}
 	return nil
 }
@@ -174,7 +167,7 @@ func ExtractSegmentLoss(revisions []model.Revision) ([]model.Revision, Loss, err
 		}
 		err := editGaps(&revisions[index], func(gaps []manifest.Missing) []manifest.Missing {
 			return slices.DeleteFunc(gaps, func(gap manifest.Missing) bool {
-				return isStorageGap(gap) && slices.Contains([]string{LostSegmentDetail, inheritedDetail, partialRepairDetail}, gap.Detail)
+				return isStorageGap(gap) && slices.Contains([]manifest.Cause{manifest.CauseLostSegment, manifest.CauseEarlierStorageLoss}, gap.Cause)
 			})
 		})
 		if err != nil {
@@ -191,7 +184,7 @@ func AppendUnfinishedMarker(revisions []model.Revision) ([]model.Revision, error
 	marker.Header.Revision++
 	marker.Header.Status, marker.Data = model.StatusIncomplete, nil
 	err := editGaps(&marker, func(gaps []manifest.Missing) []manifest.Missing {
-		return append(slices.DeleteFunc(gaps, isStorageGap), newStorageGap(PossibleLoss, unfinishedDetail))
+		return append(slices.DeleteFunc(gaps, isStorageGap), newStorageGap(PossibleLoss, manifest.CauseUnfinishedBackup))
 	})
 	return append(revisions, marker), err
 }
@@ -221,12 +214,18 @@ func hasRemovedMarker(revisions []model.Revision, marker *model.Revision) bool {
 	return index >= 0 && !slices.Contains(keys, markerKey) && !slices.ContainsFunc(heads, func(head int) bool { return keys[head] == sourceKey })
 }
 
-// replacesMarker reports whether revisions has the revision that marker was derived from, and a certain successor of it.
+// replacesMarker reports whether revisions has the revision that marker was derived from, with its status or with a certain successor.
 func replacesMarker(revisions []model.Revision, marker *model.Revision) bool {
 	keys := listKeys(slices.DeleteFunc(slices.Clone(revisions), func(revision model.Revision) bool { return isUnfinishedMarker(&revision) }))
 	markerKey := getKey(marker)
 	sourceKey := markerKey
 	sourceKey.number--
+	isSettledSource := func(revision model.Revision) bool {
+		return revision.Header.Status != model.StatusCollecting && !isUnfinishedMarker(&revision) && getKey(&revision) == sourceKey
+	}
+	if slices.ContainsFunc(revisions, isSettledSource) {
+		return true
+	}
 	isAmbiguous := slices.ContainsFunc(keys, func(key revisionKey) bool { return key != sourceKey && key.hasSameNumber(sourceKey) })
 	return !isAmbiguous && slices.Contains(keys, sourceKey) && slices.ContainsFunc(keys, markerKey.hasSameNumber)
 }

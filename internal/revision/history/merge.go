@@ -43,7 +43,7 @@ func Merge(ctx context.Context, stored, imported []model.Revision) ([]model.Revi
 		}
 		merged = append(merged, combined)
 	}
-	if err := MarkStorageLoss(&merged[len(merged)-1], max(storedLoss, importedLoss), LostSegmentDetail); err != nil {
+	if err := MarkStorageLoss(&merged[len(merged)-1], max(storedLoss, importedLoss), manifest.CauseLostSegment); err != nil {
 		return nil, err
 	}
 	return merged, propagateLoss(merged)
@@ -100,6 +100,8 @@ func (set *revisionSet) addRevisions(revisions []model.Revision) {
 			if findLosses(added).data == NoLoss || countDataBytes(&added) > countDataBytes(known) {
 				*known = added
 			}
+		} else if known.Header.Status == model.StatusCollecting && index != start-1 && findLosses(added).data == NoLoss {
+			known.Header, known.Manifest, known.Shared = added.Header, added.Manifest, added.Shared // It may have got its status since.
 		}
 		start = index + 1
 	}
@@ -123,7 +125,7 @@ func (set *revisionSet) createMergeRevision(ctx context.Context, headKeys []revi
 		return combined, err
 	}
 	combined.Header.AcceptedAtUnixMicro, combined.Header.Revision = end.acceptedAtUnixMicro, end.number+1
-	stored, err := manifest.Decode(combined.Manifest)
+	stored, err := manifest.Read(&combined)
 	if err != nil {
 		return combined, err
 	}
@@ -131,7 +133,7 @@ func (set *revisionSet) createMergeRevision(ctx context.Context, headKeys []revi
 		stored.StoredAtUnixMicro = max(stored.StoredAtUnixMicro, key.storedAtUnixMicro+int64(len(set.keys))) // Makes the key unique.
 	}
 	if stored.Gaps = slices.DeleteFunc(stored.Gaps, isStorageGap); isUnfinished {
-		stored.Gaps = append(stored.Gaps, newStorageGap(PossibleLoss, "a collection of this trace has no finished revision"))
+		stored.Gaps = append(stored.Gaps, newStorageGap(PossibleLoss, manifest.CauseUnfinishedCollection))
 	}
 	// The headers cannot tell whether two heads hold the same spans. A read reports damaged span data.
 	if trace, err := new(assembly.Assembler).Describe(ctx, combined.Header.TraceID, model.StoredTrace{Revisions: set.revisions}); err == nil {
@@ -144,5 +146,7 @@ func (set *revisionSet) createMergeRevision(ctx context.Context, headKeys []revi
 		}
 		combined.Header.SpanCount = spanCount
 	}
-	return combined, errors.Join(ctx.Err(), encodeManifest(&combined, &stored))
+	stored.FinishedAtUnixMicro = 0 // It finishes when it is stored.
+	encodeManifest(&combined, &stored)
+	return combined, ctx.Err()
 }

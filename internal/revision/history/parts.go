@@ -7,24 +7,20 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
-// A restore commits a large trace in parts. The last revision of each part but the final one has a part mark: a gap with one of
-// these details, which ends with the revision that followed in the backup. Stored data depends on these texts.
-const (
-	finishedPartDetail   = "a restore has not stored the later revisions of this trace"
-	collectingPartDetail = "a restore has not stored the end of a collection of this trace"
-)
+// A restore commits a large trace in parts. The last revision of each part but the final one has a part mark: a gap that ends with the
+// revision that followed in the backup.
 
 func isPartMark(gap manifest.Missing) bool {
-	return isStorageGap(gap) && (gap.Detail == finishedPartDetail || gap.Detail == collectingPartDetail)
+	return isStorageGap(gap) && (gap.Cause == manifest.CauseFinishedPart || gap.Cause == manifest.CauseCollectingPart)
 }
 
 // AddPartMark makes a revision incomplete until its successor is restored.
 func AddPartMark(revision *model.Revision) error {
-	detail := finishedPartDetail
+	cause := manifest.CauseFinishedPart
 	if revision.Header.Status == model.StatusCollecting {
-		revision.Header.Status, detail = model.StatusIncomplete, collectingPartDetail
+		revision.Header.Status, cause = model.StatusIncomplete, manifest.CauseCollectingPart
 	}
-	return MarkStorageLoss(revision, PossibleLoss, detail)
+	return MarkStorageLoss(revision, PossibleLoss, cause)
 }
 
 // removePartMark is the inverse of AddPartMark. It reports whether revision had a mark.
@@ -32,21 +28,19 @@ func removePartMark(revision *model.Revision) (isRemoved bool) {
 	if findLosses(*revision).data == NoLoss {
 		return false
 	}
-	stored, err := manifest.Decode(revision.Manifest)
+	stored, err := manifest.Read(revision)
 	index := slices.IndexFunc(stored.Gaps, isPartMark)
 	if err != nil || index < 0 {
 		return false
 	}
 	unmarked := *revision
-	if stored.Gaps[index].Detail == collectingPartDetail {
+	if stored.Gaps[index].Cause == manifest.CauseCollectingPart {
 		unmarked.Header.Status, stored.Status = model.StatusCollecting, model.StatusCollecting
 	}
 	stored.Gaps = slices.Delete(stored.Gaps, index, index+1)
-	stored.Facts.HasGap = len(stored.Gaps) > 0
-	if isRemoved = encodeManifest(&unmarked, &stored) == nil; isRemoved {
-		*revision = unmarked
-	}
-	return isRemoved
+	encodeManifest(&unmarked, &stored)
+	*revision = unmarked
+	return true
 }
 
 // HasPartMark reports whether a restore stored revision as the end of a part.

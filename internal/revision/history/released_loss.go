@@ -7,14 +7,13 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
-// releasedLossDetail is what releases up to f6c4e16 wrote both for a lost segment and for the lost span data of a revision.
-const releasedLossDetail = "a lost segment may have held spans of this trace"
-
-// ConvertReleasedLosses returns a copy of revisions, which must have their span data, with LostSegmentDetail for each gap with
-// releasedLossDetail. The gap of a revision without span data may have either cause. It stays, and counts as both in the last
+// ConvertReleasedLosses returns a copy of revisions, which must have their span data, with manifest.CauseLostSegment for each gap with
+// manifest.CauseLostSegmentOrFragment. The gap of a revision without span data may have either cause. It stays, and counts as both in the last
 // revision of a backup, in which those releases marked every page after a lost segment.
 func ConvertReleasedLosses(revisions []model.Revision, isBackup bool) ([]model.Revision, error) {
-	isReleasedGap := func(gap manifest.Missing) bool { return isStorageGap(gap) && gap.Detail == releasedLossDetail }
+	isReleasedGap := func(gap manifest.Missing) bool {
+		return isStorageGap(gap) && gap.Cause == manifest.CauseLostSegmentOrFragment
+	}
 	revisions = slices.Clone(revisions)
 	for index := range revisions {
 		revision := &revisions[index]
@@ -27,7 +26,7 @@ func ConvertReleasedLosses(revisions []model.Revision, isBackup bool) ([]model.R
 			if rank < 0 {
 				return gaps
 			}
-			converted := newStorageGap(NewLoss(true, gaps[rank].Confirmed), LostSegmentDetail)
+			converted := newStorageGap(NewLoss(true, gaps[rank].Confirmed), manifest.CauseLostSegment)
 			if hasData {
 				gaps = slices.DeleteFunc(gaps, isReleasedGap)
 			}

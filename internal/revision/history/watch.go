@@ -10,9 +10,9 @@ import (
 func EndWatch(revisions []model.Revision, nowUnixMicro int64) {
 	for index := range revisions {
 		// A read of the trace reports the error.
-		if stored, err := manifest.Decode(revisions[index].Manifest); err == nil && stored.WatchedUntilUnixMicro > nowUnixMicro {
-			stored.WatchedUntilUnixMicro = stored.StoredAtUnixMicro
-			revisions[index].Manifest = stored.Append(nil)
+		if stored, err := manifest.Read(&revisions[index]); err == nil && stored.WatchedUntilUnixMicro > nowUnixMicro {
+			stored.WatchedUntilUnixMicro = max(stored.StoredAtUnixMicro, stored.FinishedAtUnixMicro)
+			stored.Write(&revisions[index])
 		}
 	}
 }

@@ -1,5 +1,5 @@
-// Package manifest describes what one revision of a trace holds and lacks. It contains the status function (status.go)
-// and the stored encoding (docs/formats/manifest.md). It reads no clock and performs no I/O.
+// Package manifest holds the facts of one revision of a trace, and their stored encoding (docs/formats/manifest.md). Package status
+// judges them. It reads no clock and performs no I/O.
 //
 // A field of type time.Duration is a shard time (package shard).
 package manifest
@@ -23,10 +23,22 @@ const (
 
 // Manifest describes a whole trace as of one revision.
 type Manifest struct {
-	Status                model.Status
-	StoredAtUnixMicro     int64
-	WatchedUntilUnixMicro int64 // Zero in a collecting revision and in version 1.
-	Facts                 Facts
+	// Status is model.StatusCollecting if the leader knew of spans that it had not received. Otherwise it is the result of
+	// ComputeStatus.
+	Status model.Status
+	// IsLive says that the revision is on the clock of the shard that holds it, whose coverage log completes its status.
+	// Otherwise Status, Gaps and Exceptions are final: they have been judged, or come from an earlier release.
+	IsLive            bool
+	StoredAtUnixMicro int64
+	// FinishedAtUnixMicro is zero in a live revision and in a collecting one.
+	FinishedAtUnixMicro int64
+	// FirstFinishedAtUnixMicro is zero, unless an earlier revision with the same triggers had finished.
+	FirstFinishedAtUnixMicro int64
+	WatchedUntilUnixMicro    int64 // Zero in a collecting revision and in version 1.
+	GrantedAtUnixMicro       int64 // Zero unless the trace was deferred.
+	Facts                    Facts
+	// Exceptions is stored in model.Revision.Shared, so only Read sets it. It may have some that do not apply.
+	Exceptions []Exception
 
 	Evidence  Evidence
 	Broadcast bool            // Breadcrumbs alone did not prove the set of hosts.
@@ -87,17 +99,8 @@ type Host struct {
 	AccountedSpanCount uint32
 	VisitCount         uint32
 	CallCount          uint32
-}
-
-// Missing names a host whose spans are, or may be, absent. For a gap on an unknown host, it names the host that holds
-// the dangling record.
-type Missing struct {
-	Host        string
-	Reason      model.Reason
-	Confirmed   bool // A record proves that spans of Host are absent.
-	Detail      string
-	SpanID      [8]byte // The span whose parent or callee is absent, or zero.
-	Destination string  // The text that declares the absent callee, or the service of the span with no parent.
+	// DeliveredSpanCount is the AccountedSpanCount that preceded the loss HostPinCapacity.
+	DeliveredSpanCount uint32
 }
 
 // Warning is a doubt that version 1 stored beside the status.
@@ -119,20 +122,18 @@ const (
 	TraceClosed
 	// TraceCallsUnlisted says that Progress.MatchedCalls lacks the calls that version 1 matched.
 	TraceCallsUnlisted
-	// TraceFinished says that a revision has been finished.
-	TraceFinished
 )
 
-// Progress is the evidence, beyond Hosts, from which a later traversal continues.
+// Progress is the evidence, beyond Hosts, from which a later revision continues.
 type Progress struct {
 	Flags TraceFlags
 	// SpanKibibytes is the uncompressed size of the stored spans, rounded down.
 	SpanKibibytes uint32
-	// WaitStart is the time from which the wait for the trace's gaps counts.
-	WaitStart time.Duration
 	// AwaitedHosts names the hosts that are known to hold records that they have not delivered.
 	AwaitedHosts []string
-	OpenCalls    []OpenCall
+	// LatestHost names the host whose record or trigger ends the period. It is empty if that ends long before the status is due.
+	LatestHost string
+	OpenCalls  []OpenCall
 	// MatchedCalls has the lower half of the ID of each other call.
 	MatchedCalls []uint32
 	// ResolvedSpans lists the spans whose call has a callee with no span in this trace, or expects none.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
+	revisionmanifest "github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
@@ -151,7 +152,7 @@ func (r *shardReader) visitTrace(trace *partialTrace, lastPage *segment.Page, vi
 	history.RemoveObsoletePartMarks(revisions)
 	last := &revisions[len(revisions)-1]
 	if trace.lacksRevision || trace.locations[0].fileIndex <= r.lastDamagedIndex {
-		err = history.MarkStorageLoss(last, history.PossibleLoss, "a damaged file of the backup may have held spans of this trace")
+		err = history.MarkStorageLoss(last, history.PossibleLoss, revisionmanifest.CauseDamagedBackup)
 	}
 	isUnfinished := last.Header.Status == model.StatusCollecting
 	if isUnfinished && err == nil {

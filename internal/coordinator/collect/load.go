@@ -1,0 +1,176 @@
+package collect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
+)
+
+// This file continues a trace from its last revision.
+
+// maxLateLoads limits the loads for late reports. A host that returns can have records of very many traces, which its pins keep safe.
+const maxLateLoads = 512
+
+// lateLoads holds the traces that no new trigger waits for.
+type lateLoads struct {
+	queue        []*trace
+	loadingCount int
+}
+
+func (e *Engine) queueLateLoad(t *trace) {
+	switch {
+	case len(t.submissions) > 0 && t.submissions[len(t.submissions)-1].progress == submissionNew:
+		e.startLoad(t, Load{NeedsReadIndex: true})
+	case e.now < t.writeAt && !t.queue.isUrgent:
+		e.timers.scheduleReview(t, t.writeAt)
+	case !t.isLoadQueued:
+		t.isLoadQueued, e.lateLoads.queue = true, append(e.lateLoads.queue, t)
+	}
+}
+
+func (e *Engine) startLateLoads() {
+	for len(e.lateLoads.queue) > 0 && e.lateLoads.loadingCount < maxLateLoads {
+		t := popFront(&e.lateLoads.queue)
+		if t.isLoadQueued = false; t.state == stateQueued {
+			setCounted(&t.isLateLoad, true, &e.lateLoads.loadingCount)
+			e.startLoad(t, Load{NeedsReadIndex: true})
+		}
+	}
+}
+
+func (e *Engine) startLoad(t *trace, load Load) {
+	load.TraceID = t.id
+	e.setState(t, stateLoading)
+	e.effects.LoadRevisions(load)
+}
+
+// HandleLoaded passes the result of Effects.LoadRevisions: the trace's revisions in commit order, as they are stored.
+func (e *Engine) HandleLoaded(now time.Duration, load Load, revisions []model.Revision) {
+	e.now = now
+	t := e.traces[load.TraceID]
+	setCounted(&t.isLateLoad, false, &e.lateLoads.loadingCount)
+	switch {
+	case load.WithData && !load.IsScanned:
+		t.evidence.ResetStructure()
+		e.scanRevisions(t, revisions)
+	case load.WithData:
+	case len(revisions) > 0:
+		t.last, t.structure = revisions[len(revisions)-1], nil
+	default:
+		t.last, t.structure = model.Revision{}, nil
+	}
+	e.setState(t, stateOpen)
+	e.reviewTrace(t)
+}
+
+// HandleLoadedRevision passes one revision of a load with data that is too large to hold at once. isFirst starts the scan, or
+// repeats it after a failed read. HandleLoaded follows the last one, with Load.IsScanned and no revisions.
+func (e *Engine) HandleLoadedRevision(now time.Duration, load Load, revision model.Revision, isFirst bool) {
+	e.now = now
+	t := e.traces[load.TraceID]
+	if isFirst {
+		t.evidence.ResetStructure()
+	}
+	e.scanRevisions(t, []model.Revision{revision})
+}
+
+// scanRevisions adds the structure of stored spans.
+func (e *Engine) scanRevisions(t *trace, revisions []model.Revision) {
+	for index := range revisions {
+		stored, _ := manifest.Decode(revisions[index].Manifest)
+		for _, data := range revisions[index].Data {
+			if int(data.HostIndex) >= len(stored.Hosts) { // The absent spans show as gaps.
+				continue
+			}
+			host := &stored.Hosts[data.HostIndex]
+			partIndex := e.addMember(t, e.tracker.GetHost(host.Name))
+			if t.evidence.Parts[partIndex].SummaryTag == 0 { // Only an independent earlier collection met the host.
+				t.evidence.AddFlags(partIndex, host.Flags&manifest.HostUncounted|manifest.HostUnlinked)
+			}
+			e.scanner.ScanBlocks(&t.evidence, partIndex, data.Blocks)
+		}
+	}
+}
+
+// activateTrace gives an open trace a collection with all its triggers and reports. It returns false if it has discarded the trace.
+func (e *Engine) activateTrace(t *trace) bool {
+	if t.collection == nil {
+		// Without a readable revision the next one is numbered 1, and any data that hosts have released counts as lost.
+		stored, err := manifest.Read(&t.last)
+		isNamed := func(added *submission) bool { return added.Name != "" }
+		if t.last.Manifest == nil && !slices.ContainsFunc(t.submissions, isNamed) {
+			e.discardTrace(t)
+			return false
+		}
+		e.attachCollection(t)
+		t.facts = manifest.Facts{Start: e.now - model.LateWindow, End: never, TriggeredAt: never, FedAt: never, DueFrom: t.openedAt, WaitStart: t.openedAt}
+		t.previous = previousRevision{acceptedAtUnixMicro: t.last.Header.AcceptedAtUnixMicro, facts: manifest.Facts{WrittenAt: manifest.MaxTime}}
+		if err == nil {
+			e.restoreRevision(t, &stored)
+		}
+		t.hasStaleAnswers = len(t.submissions) > 0 && e.now-t.submissions[0].fedAt > feed.OverwriteRetention
+	} else if t.logState != logIdle && !t.isModified() {
+		e.startRound(t)
+	}
+	e.applySubmissions(t)
+	e.foldQueue(t)
+	return true
+}
+
+// restoreRevision gives an empty collection the records of stored, which is the manifest of t.last.
+func (e *Engine) restoreRevision(t *trace, stored *manifest.Manifest) {
+	isResumed := len(t.submissions) > 0 && t.submissions[0].resumed != nil
+	if t.wasWatched = !stored.IsLive || !isResumed; !stored.IsLive {
+		e.adoptFinalRevision(t, stored)
+	}
+	stored.Facts.End = e.tracker.CorrectTime(stored.Facts.End)
+	t.evidence.Restore(stored, &t.last.Header, t.structure)
+	t.facts, t.triggers, t.latestHost = stored.Facts, append(t.triggers, stored.Triggers...), stored.Progress.LatestHost
+	t.previous = describePrevious(&t.last.Header, stored)
+	for index := range stored.Hosts {
+		t.members = append(t.members, member{peer: e.fetcher.getPeer(e.tracker.GetHost(stored.Hosts[index].Name))})
+	}
+	for _, name := range stored.Progress.AwaitedHosts {
+		m := e.expectReport(t, e.tracker.GetHost(name))
+		m.sessionCount = m.getHost().SessionCount - 1 // checkMembers sends the request.
+	}
+	e.startRound(t)
+}
+
+func describePrevious(header *model.TraceHeader, stored *manifest.Manifest) previousRevision {
+	return previousRevision{
+		number: header.Revision, acceptedAtUnixMicro: header.AcceptedAtUnixMicro, status: stored.Status, facts: stored.Facts,
+		gaps: stored.Gaps, exceptions: stored.Exceptions, awaitedHosts: stored.Progress.AwaitedHosts, storedAtUnixMicro: stored.StoredAtUnixMicro,
+		firstFinishedAtUnixMicro: stored.FirstFinishedAtUnixMicro, watchedUntilUnixMicro: stored.WatchedUntilUnixMicro,
+	}
+}
+
+// startRound restarts the time for a status if users could see one before the trace was opened again.
+func (e *Engine) startRound(t *trace) {
+	previous := &t.previous
+	if previous.status == model.StatusCollecting || previous.number == 0 || t.facts.DueFrom >= t.openedAt {
+		return
+	}
+	judged := manifest.Manifest{
+		Status: previous.status, IsLive: previous.facts.WrittenAt != manifest.MaxTime, Facts: previous.facts, Gaps: previous.gaps,
+		Exceptions: previous.exceptions, StoredAtUnixMicro: previous.storedAtUnixMicro,
+	}
+	state := status.State{Log: e.tracker.GetCoverage()}.Before(t.openedAt)
+	if len(t.submissions) > 0 { // A submission may have overtaken an update.
+		state = e.effects.GetTraceState(t.id).Before(t.openedAt)
+	}
+	isTriggered := slices.ContainsFunc(t.submissions, func(added *submission) bool { return added.Name != "" && !added.IsResubmissionOf(t.triggers) })
+	if status.Judge(t.id, &judged, state) != status.PhaseSettled && (!isTriggered || !state.WasOverdue(&previous.facts)) {
+		return
+	}
+	if t.facts.DueFrom = t.openedAt; judged.Status == model.StatusComplete { // A late span does not repeat a wait that has failed.
+		t.facts.WaitStart = t.openedAt
+	}
+	if previous.firstFinishedAtUnixMicro == 0 {
+		previous.firstFinishedAtUnixMicro = judged.FinishedAtUnixMicro
+	}
+}

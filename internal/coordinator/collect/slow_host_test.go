@@ -1,0 +1,33 @@
+package collect_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+func TestSlowHostAloneIsListedIfTheOthersHaveVerifiedALateRecord(t *testing.T) {
+	for arrivalTime, expected := range map[time.Duration]string{
+		33600 * time.Millisecond: "incomplete with 3 spans, d unreachable",
+		37 * time.Second:         "incomplete with 3 spans, b still_running, d unreachable",
+	} {
+		s := newFixedSchedule(t, model.InputStock)
+		s.hasClientSpans, s.d.extraDelay = true, 3*time.Second
+		s.addCall(simulatedCall{caller: s.root, sentAt: requestStart}, s.b)
+		s.scheduleAt(arrivalTime, func() { s.b.addSpan(s.id, requestStart, simulatedSpan{id: 3, parent: 2, kind: otlp.SpanKindServer}) })
+		s.triggerAfterRequest()
+		var statuses []string
+		s.onChange = func(*committedTrace) {
+			if s.manifest.Status != model.StatusCollecting {
+				statuses = append(statuses, s.String())
+			}
+		}
+		s.runFor(40 * time.Second)
+		require.Equal(t, []string{expected}, statuses[:1])
+		s.requireTrace(20*time.Second, "complete with 3 spans")
+	}
+}

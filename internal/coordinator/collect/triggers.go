@@ -1,0 +1,154 @@
+package collect
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+)
+
+// AddTrigger starts to collect the trace of a committed trigger, or joins the collection in progress. index is its Raft index.
+// A named trigger has a requester.
+func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, index uint64, trigger model.Trigger, requester Requester) {
+	e.now = now
+	added := &submission{Trigger: trigger, index: index, fedAt: e.tracker.AddTrigger(now, id, index), answerAt: now + maxAnswerDelay}
+	t := e.traces[id]
+	if t != nil && t.state == stateParked && trigger.Name != "" { // A restore or a deletion may have changed the stored trace.
+		e.setState(t, stateQueued)
+	} else if t == nil {
+		t = e.createTrace(id)
+	}
+	if trigger.Name != "" {
+		added.requester, e.unanswered = requester, append(e.unanswered, added)
+	}
+	e.addSubmission(t, added)
+	if t.state == stateQueued {
+		e.startLoad(t, Load{NeedsReadIndex: trigger.Name == ""})
+	}
+	if trigger.Name != "" && !trigger.FromCoordinator {
+		e.sendHint(t, model.HashHostName(trigger.Host))
+	}
+}
+
+// ResumeTrace continues a trace that was pending at the election. The feed's replay brings the answers to its triggers, unless a
+// revision has them. The hosts remind the leader of their other reports.
+func (e *Engine) ResumeTrace(pending *shard.PendingTrace) {
+	t := e.createTrace(pending.TraceID)
+	resumed := &resumption{pending.PendingSince, pending.TriggeredAt}
+	for _, trigger := range pending.Triggers {
+		index := max(pending.TriggerIndex, e.tracker.GetResumePosition()+1)
+		e.addSubmission(t, &submission{Trigger: trigger, index: index, fedAt: e.tracker.GetNextSectionTime(e.now), resumed: resumed})
+		if trigger.Name == "" && trigger.Host != "" { // An earlier release named the host that had reported new records.
+			e.queueReport(t, receipt{host: e.tracker.GetHost(trigger.Host)}, entryMatch, nil)
+		}
+	}
+	t.triggerIndex, t.openedAt = e.tracker.GetPosition(), pending.PendingSince
+	e.startLoad(t, Load{NeedsReadIndex: true})
+}
+
+func (e *Engine) addSubmission(t *trace, added *submission) {
+	if t.logState == logIdle {
+		t.openedAt = e.now
+	}
+	e.setLogState(t, logPending)
+	if t.state == stateParked {
+		e.setState(t, stateOpen)
+	}
+	added.trace, t.submissions = t, append(t.submissions, added)
+	t.triggerIndex, t.fedAt, t.writeAt = added.index, added.fedAt, never
+	e.unfed, e.unwritten = append(e.unfed, added), append(e.unwritten, added)
+}
+
+// reviewCollected reviews the traces whose keys the current hosts have answered. It reports whether more are due.
+func (e *Engine) reviewCollected() (hasMore bool) {
+	collectedUntil := e.tracker.GetCollectedTime()
+	for count := 0; len(e.unfed) > 0; count++ {
+		if e.unfed[0].fedAt > collectedUntil {
+			e.tracker.RequestAnswers(e.now, e.unfed[0].fedAt)
+			return false
+		}
+		if count == maxFireCount {
+			return true
+		}
+		if count%PrefetchCount == 0 {
+			prefetchSubmissions(e.unfed[:min(PrefetchCount, len(e.unfed))])
+		}
+		e.reviewTrace(popFront(&e.unfed).trace)
+	}
+	return false
+}
+
+// applySubmissions adds the new triggers to the facts of a trace that has a collection.
+func (e *Engine) applySubmissions(t *trace) {
+	for _, added := range t.submissions {
+		if added.progress != submissionNew {
+			continue
+		}
+		added.progress = submissionApplied
+		switch {
+		case added.Name != "" && !added.IsResubmissionOf(t.triggers):
+			e.applyTrigger(t, added)
+		case added.resumed != nil:
+			t.lostAnswersSince = min(t.lostAnswersSince, added.resumed.pendingSince)
+		case added.Name == "":
+			e.applyRenewal(t, added.fedAt)
+		}
+	}
+}
+
+// applyTrigger has the trace verified up to the time of a new trigger.
+func (e *Engine) applyTrigger(t *trace, added *submission) {
+	facts, triggeredAt := &t.facts, added.fedAt
+	if added.resumed != nil {
+		triggeredAt = added.resumed.triggeredAt
+	}
+	if len(t.triggers) == 0 && t.previous.number == 0 {
+		t.previous.acceptedAtUnixMicro, facts.Start = added.AcceptedAtUnixMicro, triggeredAt-model.LateWindow
+	}
+	if t.extendPeriod(e.tracker.CorrectTime(triggeredAt), added.Host); added.FromCoordinator {
+		t.latestHost = ""
+	}
+	facts.TriggeredAt, facts.FedAt, facts.WaitStart = added.fedAt, added.fedAt, facts.DueFrom
+	t.triggers, t.previous.firstFinishedAtUnixMicro = model.MergeTrigger(t.triggers, added.Trigger), 0
+	t.markModified(e.now)
+}
+
+// applyRenewal says that the key has entered the feed again. A host that had stopped watching it must answer the new one.
+func (e *Engine) applyRenewal(t *trace, fedAt time.Duration) {
+	if t.facts.TriggeredAt < e.tracker.GetWatchStart() {
+		t.facts.TriggeredAt = fedAt
+	}
+	t.facts.FedAt, t.renewingSince = fedAt, never
+	t.markModified(e.now)
+}
+
+// applyLostAnswers follows the current hosts' answers to a new leader. A host that does not answer may have sent the report for which
+// the trace is pending, although the coverage log has its proof. So every host must acknowledge the trace again.
+func (e *Engine) applyLostAnswers(t *trace) {
+	if t.lostAnswersSince != manifest.MaxTime && t.previous.number > 0 && e.tracker.HasLostAnswersSince(t.lostAnswersSince) {
+		t.facts.TriggeredAt = max(t.facts.TriggeredAt, t.fedAt)
+		t.markModified(e.now)
+	}
+	t.lostAnswersSince = manifest.MaxTime
+}
+
+// maxWatchLead is the longest time from a key to the end of its period for which every host watches it at any trigger rate.
+const maxWatchLead = model.MinWatchDuration - time.Second
+
+// isWatchProved reports whether every host has watched the key, or will, until it has verified the period.
+func (e *Engine) isWatchProved(facts *manifest.Facts) bool {
+	return facts.End-facts.FedAt <= maxWatchLead || facts.FedAt >= e.tracker.GetWatchStart() && e.tracker.GetWatermark().Covers(facts)
+}
+
+// renewIfUnwatched reports whether the trace waits for its key to enter the feed again. That is needed if a host may have stopped
+// watching it, or if the tracker may have forgotten an overwrite before the first fold.
+func (e *Engine) renewIfUnwatched(t *trace) bool {
+	facts := &t.facts
+	isUnwatched := !t.wasWatched && facts.End-facts.FedAt > maxWatchLead && facts.FedAt < e.tracker.GetWatchStart()
+	if t.renewingSince == never && (isUnwatched || t.hasStaleAnswers) {
+		t.renewingSince, t.hasStaleAnswers = e.now, false
+		e.effects.RenewKey(t.id)
+	}
+	return t.renewingSince != never
+}

@@ -1,0 +1,87 @@
+package export
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/coverage"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/revision/status"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+// addLiveRevision appends a trace with one span, whose period is the instant at.
+func (s *testSource) addLiveRevision(id model.TraceID, at time.Duration, gaps ...manifest.Missing) {
+	s.addRevision(id, model.StatusComplete, id.String())
+	revision := &s.histories[id][0]
+	stored, _ := manifest.Read(revision)
+	stored.IsLive, stored.Gaps = true, gaps
+	stored.Facts = manifest.Facts{Start: at, End: at, TriggeredAt: at, FedAt: at, WrittenAt: at, DueFrom: at, WaitStart: at}
+	stored.Write(revision)
+}
+
+func (s *testSource) advanceWatermark(at time.Duration, silences ...coverage.Silence) {
+	proof := manifest.Proof{AcknowledgedAt: at, ReadUntil: at, VerifiedUntil: at}
+	update := &coverage.Update{Watermark: coverage.Watermark{Proof: proof, Time: at, DueUntil: at - status.MaxDelay}, Silences: silences}
+	s.coverage.Store(s.GetCoverage().Apply(at, coverage.Range{End: int64(len(s.finished))}, update))
+}
+
+// waitForStatuses waits until the destination has one span for each of expected, which are their statuses.
+func (d *testDestination) waitForStatuses(t *testing.T, expected ...string) {
+	t.Helper()
+	testutil.WaitForSuccess(t, func() error {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		var actual []string
+		for _, span := range d.spans {
+			actual = append(actual, span.attributes["retrace.status"])
+		}
+		if !slices.Equal(actual, expected) {
+			return fmt.Errorf("the statuses are %q, expected %q", actual, expected)
+		}
+		return nil
+	})
+}
+
+func (s *testSource) startExport(t *testing.T) *testDestination {
+	destination := startDestination(t, acceptAll)
+	exporter, err := New(Config{Endpoint: destination.url}, slog.New(slog.NewTextHandler(t.Output(), nil)), prometheus.NewRegistry())
+	require.NoError(t, err)
+	t.Cleanup(exporter.Close)
+	t.Cleanup(exporter.StartShard(s))
+	return destination
+}
+
+func TestUnsettledTraceDelaysTheCheckpointButNoOtherTrace(t *testing.T) {
+	source := newTestSource()
+	source.addLiveRevision(model.TraceID{1}, time.Second, manifest.Missing{Host: "a", Reason: model.ReasonCallUnresolved, Cause: manifest.CauseCalleeAbsent})
+	source.addLiveRevision(model.TraceID{2}, time.Second)
+	source.advanceWatermark(2 * time.Second)
+	destination := source.startExport(t)
+	destination.waitForStatuses(t, "complete")
+	require.Zero(t, source.GetExportPosition())
+	source.advanceWatermark(time.Second + status.MaxGapWait)
+	destination.waitForStatuses(t, "complete", "incomplete")
+	testutil.WaitUntil(t, "the checkpoint has passed both traces", func() bool { return source.GetExportPosition() == 2 })
+}
+
+func TestReturnOfAHostSendsTheNewStatusOfItsTracesOnly(t *testing.T) {
+	source := newTestSource()
+	source.addLiveRevision(model.TraceID{1}, time.Second)
+	source.addLiveRevision(model.TraceID{2}, 3*time.Second)
+	proof := manifest.Proof{AcknowledgedAt: 2 * time.Second, ReadUntil: 2 * time.Second, VerifiedUntil: 2 * time.Second}
+	source.advanceWatermark(15*time.Second, coverage.Silence{
+		Host: "b", IsListed: true, Exceptions: []manifest.Exception{{Host: "b", Reason: model.ReasonUnreachable, Proof: proof, To: manifest.MaxTime}},
+	})
+	destination := source.startExport(t)
+	destination.waitForStatuses(t, "complete", "incomplete")
+	source.advanceWatermark(20*time.Second, coverage.Silence{Host: "b"})
+	destination.waitForStatuses(t, "complete", "incomplete", "complete")
+}
