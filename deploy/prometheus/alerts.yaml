@@ -48,10 +48,17 @@ groups:
       - alert: RetraceConfirmedLoss
         expr: |
           sum(rate(retrace_coordinator_confirmed_loss_total[5m]))
-            / sum(rate(retrace_coordinator_revisions_total{status!="collecting"}[5m])) > 0.01
+            / sum(rate(retrace_coordinator_finished_traces_total[5m])) > 0.01
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "Over 1% of traces have lost spans. Run `retrace list --confirmed-loss`."}
+        annotations: {summary: "Over 1% of traces have lost spans. Run `retrace list --gap confirmed`."}
+      - alert: RetraceGapsSuspected
+        expr: |
+          sum(rate(retrace_coordinator_finished_traces_total{gap="suspected"}[5m]))
+            / sum(rate(retrace_coordinator_finished_traces_total[5m])) > 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Over 5% of traces refer to a span that is absent. Run `retrace unresolved` and `retrace list --gap suspected`."}
       - alert: RetraceCertificateExpiring
         expr: retrace_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -23,18 +23,25 @@ tests:
             exp_annotations: {summary: busy holds under 10 s of spans. Raise --buffer-size.}
   - interval: 1m
     input_series:
-      - {series: 'retrace_coordinator_revisions_total{status="incomplete"}', values: 0+100x40}
-      - {series: retrace_coordinator_confirmed_loss_total, values: 0x20 0+5x20}
+      - {series: 'retrace_coordinator_finished_traces_total{status="incomplete",gap="none"}', values: 0+100x40}
+      - {series: 'retrace_coordinator_finished_traces_total{status="incomplete",gap="suspected"}', values: 0x20 0+10x20}
+      - {series: 'retrace_coordinator_confirmed_loss_total', values: 0x20 0+5x20}
       - {series: 'retrace_certificate_expiry_timestamp_seconds{instance="old"}', values: 86400x40}
       - {series: 'retrace_certificate_expiry_timestamp_seconds{instance="new"}', values: 86400000x40}
       - {series: retrace_export_refused_traces, values: 2x40}
     alert_rule_test:
       - {eval_time: 20m, alertname: RetraceConfirmedLoss, exp_alerts: []}
+      - {eval_time: 20m, alertname: RetraceGapsSuspected, exp_alerts: []}
+      - eval_time: 40m
+        alertname: RetraceGapsSuspected
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Over 5% of traces refer to a span that is absent. Run `retrace unresolved` and `retrace list --gap suspected`."}
       - eval_time: 40m
         alertname: RetraceConfirmedLoss
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Over 1% of traces have lost spans. Run `retrace list --confirmed-loss`."}
+            exp_annotations: {summary: "Over 1% of traces have lost spans. Run `retrace list --gap confirmed`."}
       - eval_time: 40m
         alertname: RetraceCertificateExpiring
         exp_alerts:
