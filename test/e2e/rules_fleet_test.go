@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/dalmora-pay/retrace/client"
@@ -40,4 +41,31 @@ func TestRulesOfAWholeFleetApplyOnASmallAgent(t *testing.T) {
 		requireNotTriggered(t, cluster, id)
 	}
 	testutil.WaitForSuccess(t, func() error { return checkMetricLine(t, cluster.Agents[0], "", "retrace_agent_settings_error 0") })
+}
+
+func TestWeightsOfStoredTracesSumToTheMatchesOfALimitedRule(t *testing.T) {
+	t.Parallel()
+	const matchCount = 200
+	path := filepath.Join(t.TempDir(), "rules.yaml")
+	writeRules(t, path, "{name: failed, where: '{ name = \"pay\" }', max_per_second: 1}")
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1, AgentFlags: []string{"--rules", path}})
+	burst, coordinator := ptrace.NewTraces(), cluster.Coordinators[0].Client
+	for range matchCount {
+		buildTraces(newTraceID(), "shop", testSpan{name: "pay", id: 1}).ResourceSpans().MoveAndAppendTo(burst.ResourceSpans())
+	}
+	sendTraces(t, cluster.Agents[0], burst)
+	testutil.WaitForSuccess(t, func() error {
+		page, err := coordinator.ListTraces(t.Context(), client.Query{})
+		require.NoError(t, err)
+		weightSum := 0
+		for _, summary := range page.Traces {
+			trace, err := coordinator.GetTrace(t.Context(), summary.TraceID)
+			require.NoError(t, err)
+			weightSum += int(trace.Triggers[0].Weight)
+		}
+		if weightSum != matchCount {
+			return fmt.Errorf("the weights of %d traces sum to %d, expected %d", len(page.Traces), weightSum, matchCount)
+		}
+		return nil
+	})
 }

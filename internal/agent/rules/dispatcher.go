@@ -33,7 +33,7 @@ type pendingTrigger struct {
 	origin   model.TraceID // The trace that matched. The trigger is retried while the buffer has spans of it or of its own trace.
 	delay    time.Duration
 	retryAt  time.Time
-	queuedAt time.Time
+	sendAt   time.Time // Zero unless the trigger is held, which lets its weight grow.
 }
 
 // Dispatcher submits the triggers of an Evaluator outside the ingest path. It is safe for concurrent use.
@@ -71,20 +71,25 @@ func NewDispatcher(registry prometheus.Registerer, hasFreeMemory func() bool, is
 // Run submits triggers until ctx ends. submit must lead to one result for each request, through SendResults. A
 // trigger that is not in finalResults is submitted again, with exponential backoff, while holdsSpans is true for its trace.
 func (d *Dispatcher) Run(ctx context.Context, submit func([]model.TriggerRequest), holdsSpans func(model.TraceID) bool) {
-	var retryTimer <-chan time.Time
+	var retryTimer, holdTimer <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.wake:
+		case <-holdTimer:
 		case now := <-retryTimer:
 			retryTimer = nil
 			d.requeueRefused(now, holdsSpans)
 		}
 		d.mutex.Lock()
-		requests, hasRefused := d.unsent, len(d.refused) > 0
-		d.unsent = nil
+		requests, nextSendAt := d.takeUnsentLocked(time.Now())
+		hasRefused := len(d.refused) > 0
 		d.mutex.Unlock()
+		holdTimer = nil
+		if !nextSendAt.IsZero() {
+			holdTimer = time.After(time.Until(nextSendAt))
+		}
 		if len(requests) > 0 {
 			submit(requests)
 		}
@@ -142,22 +147,29 @@ func (d *Dispatcher) requeueRefused(now time.Time, holdsSpans func(model.TraceID
 }
 
 func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, origin model.TraceID) {
-	request.ID = model.NewTriggerID() // Each retry repeats it.
 	defer d.flushLog()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.addTriggerLocked(ruleName, request, origin)
+}
+
+// addTriggerLocked returns nil if the queue is full.
+func (d *Dispatcher) addTriggerLocked(ruleName string, request model.TriggerRequest, origin model.TraceID) *pendingTrigger {
+	request.ID = model.NewTriggerID() // Each retry repeats it.
 	if len(d.pending) == maxPendingTotal || d.countByName[request.Name] == maxPendingPerName ||
 		len(d.pending) >= minPendingTotal && !d.hasFreeMemory() {
 		d.countResult(ruleName, resultQueueFull)
-		return
+		return nil
 	}
-	d.unlogged = append(d.unlogged, d.enqueueLocked(ruleName, request, origin).createRecord())
+	trigger := d.enqueueLocked(ruleName, request, origin)
+	d.unlogged = append(d.unlogged, trigger.createRecord())
+	return trigger
 }
 
 func (d *Dispatcher) enqueueLocked(ruleName string, request model.TriggerRequest, origin model.TraceID) *pendingTrigger {
 	d.lastRequestID++
 	request.RequestID = d.lastRequestID
-	trigger := &pendingTrigger{request: request, ruleName: ruleName, origin: origin, queuedAt: time.Now()}
+	trigger := &pendingTrigger{request: request, ruleName: ruleName, origin: origin}
 	d.pending[trigger.request.RequestID] = trigger
 	d.countByName[trigger.request.Name]++
 	d.unsent = append(d.unsent, trigger.request)

@@ -45,6 +45,7 @@ type compiledRule struct {
 	guardSets     []guardSet
 	threshold     spanThreshold
 	limiter       *rate.Limiter
+	skipped       skippedMatches
 	matchedTraces *matchSet
 	matchSeed     uint64 // It separates the rules that share matchedTraces.
 }
@@ -165,9 +166,10 @@ func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {
 		evaluator.dispatcher.countResult(definition.Name, resultMuted)
 	case !rule.limiter.AllowN(now, 1):
 		evaluator.dispatcher.countResult(definition.Name, resultRateLimited)
+		evaluator.dispatcher.addSkippedMatch(&rule.skipped)
 	default:
 		origin := model.TriggerRequest{TraceID: view.fields.TraceID, Name: name, Service: view.source.GetService()}
-		evaluator.dispatcher.addTrigger(definition.Name, origin, origin.TraceID)
+		evaluator.dispatcher.addMatch(definition.Name, origin, &rule.skipped, getHoldDuration(rule.limiter, now))
 		related := relatedSet{origin: origin.TraceID, remaining: definition.Related}
 		evaluator.collectRelated(&related, true)
 		evaluator.dispatcher.addRelated(definition.Name, origin, related.ids)

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,17 +28,19 @@ const (
 
 // logRecord is one line of the log. A record without a Name ends the trigger with its RequestID.
 type logRecord struct {
-	RequestID uint64        `json:"id"`
-	TraceID   model.TraceID `json:"trace_id,omitzero"`
-	Name      string        `json:"name,omitzero"`
-	Service   string        `json:"service,omitzero"`
-	Rule      string        `json:"rule,omitzero"`
-	Origin    model.TraceID `json:"origin,omitzero"`
+	RequestID uint64          `json:"id"`
+	TraceID   model.TraceID   `json:"trace_id,omitzero"`
+	Name      string          `json:"name,omitzero"`
+	Service   string          `json:"service,omitzero"`
+	Rule      string          `json:"rule,omitzero"`
+	Origin    model.TraceID   `json:"origin,omitzero"`
+	TriggerID model.TriggerID `json:"trigger_id,omitzero"`
+	Weight    uint32          `json:"weight,omitzero"`
 }
 
 func (trigger *pendingTrigger) createRecord() logRecord {
 	request := &trigger.request
-	return logRecord{request.RequestID, request.TraceID, request.Name, request.Service, trigger.ruleName, trigger.origin}
+	return logRecord{request.RequestID, request.TraceID, request.Name, request.Service, trigger.ruleName, trigger.origin, request.ID, request.Weight}
 }
 
 // triggerLog keeps the pending triggers in a file that is as durable as the buffer, which holds their spans.
@@ -64,7 +67,9 @@ func (d *Dispatcher) OpenLog(directory, fallbackDirectory string, logger *slog.L
 		d.mutex.Lock()
 		for _, requestID := range slices.Sorted(maps.Keys(records)) {
 			record := records[requestID]
-			d.enqueueLocked(record.Rule, model.TriggerRequest{TraceID: record.TraceID, Name: record.Name, Service: record.Service}, record.Origin)
+			d.enqueueLocked(record.Rule, model.TriggerRequest{
+				ID: cmp.Or(record.TriggerID, model.NewTriggerID()), TraceID: record.TraceID, Name: record.Name, Service: record.Service, Weight: record.Weight,
+			}, record.Origin)
 		}
 		d.mutex.Unlock()
 	}
