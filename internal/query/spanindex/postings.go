@@ -21,6 +21,8 @@ type postingsLayout struct {
 	TermCount  uint32
 	BucketBits uint8 // The upper bits of a term that select its bucket.
 	GapBits    uint8 // The Rice parameter of the gaps between short terms.
+	// HasWildcards saves most files the lookup of wildcardTerm.
+	HasWildcards bool
 	// TableOffset is where the table starts that has the file offset of each bucket, and of the end of the last.
 	TableOffset uint32
 }
@@ -67,6 +69,7 @@ func (w *postingsWriter) addTerm(t term, rows []uint32) {
 	w.previous = t
 	w.bucketTermCount++
 	w.TermCount++
+	w.HasWildcards = w.HasWildcards || t == wildcardTerm
 	if len(rows) == 1 && t == t.shorten() { // Nearly all terms are such.
 		w.bucket.writeBits(uint64(rows[0])<<1|1, 1+w.getRowBits())
 		return

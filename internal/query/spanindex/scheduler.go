@@ -2,6 +2,7 @@ package spanindex
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -10,21 +11,25 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
+// processorsPerTurn gives indexing at most a quarter of the processors.
+const processorsPerTurn = 4
+
 // yieldingPauseFactor leaves the indexes of a node in a storm a fiftieth of one processor, so they never stop altogether.
 const yieldingPauseFactor = 49
 
-// Scheduler lets the indexes of a node take turns on one processor, in steps of a few milliseconds, and slows them while collection
+// Scheduler lets the indexes of a node take turns on a few processors, in steps of a few milliseconds, and slows them while collection
 // needs the processors. It is safe for concurrent use.
 type Scheduler struct {
 	turn chan struct{}
-	// reads admits one index that adds pages and one that reads its next ones, so that the others hold no memory for that.
+	// reads admits the indexes that add pages and one that reads its next ones, so that the others hold no memory for that.
 	reads      *semaphore.Weighted
 	isYielding atomic.Bool
 }
 
 // NewScheduler returns a Scheduler that is not yielding.
 func NewScheduler() *Scheduler {
-	return &Scheduler{turn: make(chan struct{}, 1), reads: semaphore.NewWeighted(2)}
+	turnCount := max(1, runtime.NumCPU()/processorsPerTurn)
+	return &Scheduler{turn: make(chan struct{}, turnCount), reads: semaphore.NewWeighted(int64(turnCount) + 1)}
 }
 
 // SetYielding says whether collection needs the processors.
@@ -52,7 +57,7 @@ func (s *Scheduler) runSteps(ctx context.Context, compute func(pause func() erro
 			return
 		}
 		const pollInterval = 100 * time.Millisecond
-		remaining := yieldingPauseFactor * time.Since(startTime)
+		remaining := yieldingPauseFactor * time.Duration(cap(s.turn)) * time.Since(startTime)
 		for remaining > 0 && s.isYielding.Load() && wait.Sleep(ctx, min(remaining, pollInterval)) {
 			remaining -= pollInterval
 		}

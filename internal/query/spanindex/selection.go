@@ -115,7 +115,7 @@ func (s *selector) selectRows(selection *Selection) match {
 	if selected.scope != scopeAll && needsLaterPages {
 		selected.rows = uniteRows(selected.rows, s.findRows(continuationTerm, matchFull))
 	}
-	if selected.scope != scopeAll {
+	if selected.scope != scopeAll && s.reader.file.Postings.HasWildcards {
 		selected.rows = uniteRows(selected.rows, s.findRows(wildcardTerm, matchFull))
 	}
 	return selected
