@@ -35,6 +35,10 @@ func (w *bitWriter) writeUnary(value uint64) {
 
 // writeRice appends the Golomb-Rice code of value, which is shortest for values near 2^lowBits.
 func (w *bitWriter) writeRice(value uint64, lowBits int) {
+	if high := int(value >> lowBits); high+1+lowBits <= maxFieldBits {
+		w.writeBits((value&(1<<lowBits-1)<<1|1)<<high, high+1+lowBits)
+		return
+	}
 	w.writeUnary(value >> lowBits)
 	w.writeBits(value&(1<<lowBits-1), lowBits)
 }
@@ -89,6 +93,11 @@ func (r *bitReader) readUnary() (value uint64) {
 }
 
 func (r *bitReader) readRice(lowBits int) uint64 {
+	word := r.peek()
+	if high := bits.TrailingZeros64(word); high+1+lowBits <= maxFieldBits { // Nearly every code is in one word.
+		r.bitOffset += high + 1 + lowBits
+		return uint64(high)<<lowBits | word>>(high+1)&(1<<lowBits-1)
+	}
 	high := r.readUnary()
 	return high<<lowBits | r.readBits(lowBits)
 }

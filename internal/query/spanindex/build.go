@@ -16,7 +16,7 @@ const (
 	pagesPerRead = 256
 	// readTimeout bounds one read of pages, so that an unreachable node does not hold up a purge.
 	readTimeout = 30 * time.Second
-	// stepDuration is how long the indexing of pages keeps the turn, and tailMutex.
+	// stepDuration is how long a piece of work keeps its turn, its processor or tailMutex.
 	stepDuration = 3 * time.Millisecond
 	// maxTailFailures is the count of failed rounds after which the newest pages no longer wait for an unreadable range.
 	maxTailFailures = 10

@@ -1,6 +1,7 @@
 package spanindex
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -40,11 +41,11 @@ func (x *Index) ListParts(ctx context.Context, selection *Selection) ([]Part, er
 	}
 	lister := partLister{x, selection, x.options.Log.GetCatalog()} // After the files, so that it has their pages.
 	files = trimDiverged(files, lister.state)
-	parts := make([]Part, 0, len(files))
-	for _, listed := range files {
-		if listed.Bounds.overlaps(selection.Bounds) {
-			parts = append(parts, lister.createFilePart(listed))
-		}
+	var parts []Part
+	selected := slices.DeleteFunc(slices.Clone(files), func(listed *file) bool { return !listed.Bounds.overlaps(selection.Bounds) })
+	if len(selected) > 0 {
+		slices.SortFunc(selected, func(a, b *file) int { return cmp.Compare(b.Bounds.Accepted.Max, a.Bounds.Accepted.Max) })
+		parts = append(parts, lister.createFilesPart(selected))
 	}
 	for _, hole := range listHoles(files, lister.state, lister.state.EndPosition) {
 		parts = lister.appendPackParts(parts, hole)
@@ -79,48 +80,81 @@ func (l *partLister) listPackCandidates(ctx context.Context, start, end int64) (
 	return candidates, err
 }
 
-// createPart returns a part that reads source. If that is damaged, the part consists of the file's packs.
-func (l *partLister) createPart(source *file, maxAcceptedAt int64, load func(*fileReader) ([]Part, []Candidate, error)) Part {
-	return Part{maxAcceptedAt, func(ctx context.Context) (parts []Part, candidates []Candidate, err error) {
-		err = l.options.Budget.RunTask(ctx, func() error {
-			return source.read(func(reader *fileReader) (err error) {
-				parts, candidates, err = load(reader)
-				return err
-			})
+// replaceIfDamaged returns the packs of source in place of an error that shows it to be damaged.
+func (l *partLister) replaceIfDamaged(source *file, err error) ([]Part, error) {
+	if err == nil || !source.isDamaged.Load() {
+		return nil, err
+	}
+	l.maintenance.hasDamage.Store(true)
+	return l.appendPackParts(nil, catalog.Extent{Start: source.Coverage.Start, End: source.Coverage.End}), nil
+}
+
+// createFilesPart takes files that are sorted from the newest on. The part consists of the chunks of the first file with a
+// candidate, and a part for the remaining files. Most files have none for a rare value, and a task for each would double their cost.
+func (l *partLister) createFilesPart(files []*file) Part {
+	return Part{files[0].Bounds.Accepted.Max, func(ctx context.Context) (parts []Part, _ []Candidate, err error) {
+		remaining := files
+		err = l.options.Budget.RunTask(ctx, func() (err error) {
+			for startTime := time.Now(); len(remaining) > 0 && len(parts) == 0 && err == nil; {
+				if parts, err = l.listChunkParts(remaining[0]); err != nil {
+					parts, err = l.replaceIfDamaged(remaining[0], err)
+				}
+				remaining = remaining[1:]
+				if time.Since(startTime) > stepDuration {
+					break
+				}
+			}
+			return err
 		})
-		if err != nil && source.isDamaged.Load() {
-			l.maintenance.hasDamage.Store(true)
-			return l.appendPackParts(nil, catalog.Extent{Start: source.Coverage.Start, End: source.Coverage.End}), nil, nil
+		if len(remaining) > 0 {
+			parts = append(parts, l.createFilesPart(remaining))
 		}
-		return parts, candidates, err
+		return parts, nil, err
 	}}
 }
 
-func (l *partLister) createFilePart(source *file) Part {
-	return l.createPart(source, source.Bounds.Accepted.Max, func(reader *fileReader) (parts []Part, _ []Candidate, err error) {
+// listChunkParts returns a part for each chunk of source that has a selected row.
+func (l *partLister) listChunkParts(source *file) (parts []Part, err error) {
+	err = source.read(func(reader *fileReader) error {
 		rows := selector{reader: reader, cache: make(map[term]rowSet)}
 		selected := rows.selectRows(l.selection)
 		if selected.scope != scopeAll && len(selected.rows) == 0 {
-			return nil, nil, rows.err
+			return rows.err
 		}
 		var durations []time.Duration
 		if l.selection.NeedsDurations {
 			durations = rows.listMaxDurations(l.selection.Queries[0])
 		}
 		if rows.err != nil {
-			return nil, nil, rows.err
+			return rows.err
 		}
 		chunks, err := reader.readChunks()
 		for index, listed := range chunks {
 			if selected.hasRowInChunk(index) && listed.Bounds.overlaps(l.selection.Bounds) {
-				parts = append(parts, l.createPart(source, listed.Bounds.Accepted.Max, func(reader *fileReader) ([]Part, []Candidate, error) {
-					candidates, err := l.listChunkCandidates(reader, chunks, index, selected, durations)
-					return nil, candidates, err
+				parts = append(parts, l.createChunkPart(source, listed, func(reader *fileReader) ([]Candidate, error) {
+					return l.listChunkCandidates(reader, chunks, index, selected, durations)
 				}))
 			}
 		}
-		return parts, nil, err
+		return err
 	})
+	return parts, err
+}
+
+func (l *partLister) createChunkPart(source *file, listed chunk, listCandidates func(*fileReader) ([]Candidate, error)) Part {
+	return Part{listed.Bounds.Accepted.Max, func(ctx context.Context) (parts []Part, candidates []Candidate, err error) {
+		err = l.options.Budget.RunTask(ctx, func() error {
+			return source.read(func(reader *fileReader) (err error) {
+				candidates, err = listCandidates(reader)
+				return err
+			})
+		})
+		if err != nil {
+			parts, err = l.replaceIfDamaged(source, err)
+			return parts, nil, err
+		}
+		return nil, candidates, nil
+	}}
 }
 
 func (m match) hasRowInChunk(index int) bool {

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// termsPerBucket makes a bucket about 1 KB, of which its offset and checksum are 1%.
-	termsPerBucket = 256
+	// termsPerBucket makes a bucket about 400 bytes, which a lookup decodes up to its term. Its offset and checksum are 2% of that.
+	termsPerBucket = 128
 	offsetBytes    = 4
 )
 
