@@ -73,7 +73,8 @@ type Comparison struct {
 	To            time.Time `json:"to"`
 	SelectedSpans float64   `json:"selected_spans"`
 	BaselineSpans float64   `json:"baseline_spans"`
-	// SelectedWithoutBaseline counts the selected spans whose operation has no other spans. No value of theirs can stand out.
+	// SelectedWithoutBaseline counts the selected spans whose operation has no other spans. Only their resource and host
+	// can stand out, against those of all other spans, and only in a service of Origins.
 	SelectedWithoutBaseline float64 `json:"selected_without_baseline"`
 	SelectedSample          Sample  `json:"selected_sample"`
 	BaselineSample          Sample  `json:"baseline_sample"`

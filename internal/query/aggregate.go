@@ -47,7 +47,8 @@ type AggregateRequest struct {
 	Timeout time.Duration
 	Step    time.Duration `json:",omitempty"` // For aggregateMetric.
 	Field   traceql.Field `json:",omitzero"`  // For aggregateValues.
-	Keys    [][]byte      `json:",omitempty"` // For aggregateBaseline: the only keys to count.
+	// Operations and Values are the parts of the only keys that aggregateBaseline counts.
+	Operations, Values [][]byte `json:",omitempty"`
 }
 
 // Aggregate is the result of an AggregateRequest.
@@ -72,11 +73,8 @@ func newCounter(request *AggregateRequest, query *traceql.Query) (*table, traceC
 	case aggregateSelected:
 		return cells, newSelectedCounter(cells), nil
 	case aggregateBaseline:
-		cells.policy = ignoreNewKeys
-		for _, key := range request.Keys {
-			cells.createCell(key)
-		}
-		return cells, newBaselineCounter(cells), nil
+		cells.policy = failWhenFull
+		return cells, newBaselineCounter(cells, slices.Concat(request.Operations, request.Values)), nil
 	case aggregateKeys:
 		return cells, newKeyCounter(cells), nil
 	case aggregateValues:

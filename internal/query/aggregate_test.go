@@ -71,12 +71,24 @@ func TestCompareNamesTheCauseFirst(t *testing.T) {
 	}
 }
 
-func TestCompareReportsSpansWithoutBaseline(t *testing.T) {
-	cluster := storePayments(t, 1, 2, 100, func(payment) bool { return false })
-	result, err := query.Compare(t.Context(), cluster, query.CompareRequest{Filter: createFilter(`{ name = "post" }`), Limit: 5, Timeout: noTimeout})
+func TestCompareReportsNoCauseOfRandomFailures(t *testing.T) {
+	cluster := storePayments(t, 1, 2, 1500, func(payment) bool { return true })
+	result, err := query.Compare(t.Context(), cluster, query.CompareRequest{Filter: createFilter("{ status = error }"), Limit: 5, Timeout: noTimeout})
 	require.NoError(t, err)
 	assert.Empty(t, result.Values)
-	assert.Equal(t, [3]float64{100, 100, 0}, [3]float64{result.SelectedSpans, result.SelectedWithoutBaseline, result.BaselineSpans})
+}
+
+// TestCompareWithoutBaselineNamesPropertiesOfTheOrigin selects every span of the gateway and of the ledger, which is below it.
+func TestCompareWithoutBaselineNamesPropertiesOfTheOrigin(t *testing.T) {
+	cluster := storePayments(t, 1, 2, 100, func(payment) bool { return false })
+	result, err := query.Compare(t.Context(), cluster, query.CompareRequest{Filter: createFilter(`{ name != "get" }`), Limit: 3, Timeout: noTimeout})
+	require.NoError(t, err)
+	assert.Equal(t, [3]float64{200, 200, 0}, [3]float64{result.SelectedSpans, result.SelectedWithoutBaseline, result.BaselineSpans})
+	var names []string
+	for _, value := range result.Values {
+		names = append(names, value.Key+"="+value.Value)
+	}
+	assert.ElementsMatch(t, []string{"service.version=v0", "service.version=v1", "service.version=v2"}, names)
 }
 
 func computeMetrics(t *testing.T, cluster query.Cluster, text string, timeout time.Duration) *client.Metrics {

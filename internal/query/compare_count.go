@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -15,8 +16,11 @@ import (
 const (
 	originKeyParts    = 1
 	operationKeyParts = 2
-	valueKeyParts     = 5
 )
+
+// everyOperation is the operation under which the baseline also counts the resource and the host of each process, once for each
+// run of its spans. No service has an empty name.
+var everyOperation = string(appendKeyPart(appendKeyPart(nil, ""), ""))
 
 // rootScope marks an attribute of the trace's root span. A customer or a route is often recorded only there.
 const rootScope = traceql.FieldKind(255)
@@ -26,7 +30,9 @@ var comparedIntrinsics = []traceql.FieldKind{traceql.FieldHost, traceql.FieldSco
 
 // valueCounter counts a span under its operation and under each of its values.
 type valueCounter struct {
-	cells      *table
+	cells *table
+	// isCounted holds the only operations and values to count. It is nil for the selected spans.
+	isCounted  map[string]bool
 	key        []byte
 	text       []byte
 	values     []traceql.Value
@@ -57,20 +63,13 @@ func (c *valueCounter) startTrace(trace *scannedTrace) error {
 func (c *valueCounter) addSpan(span *traceql.Span) {
 	c.cells.startSpan()
 	c.key = appendKeyPart(appendKeyPart(c.key[:0], shortenLabel(otlp.GetServiceName(span.Source))), shortenLabel(span.Fields.Name))
-	if !c.cells.addSpan(c.key, 0) {
+	if c.isCounted != nil && !c.isCounted[string(c.key)] {
 		return
 	}
+	c.cells.addSpan(c.key, 0)
 	c.spanKeys = c.spanKeys[:0]
 	for _, scope := range attributeScopes {
-		for key, attribute := range span.IterateAttributes(scope) {
-			if scope == traceql.FieldSpanAttribute {
-				c.spanKeys = append(c.spanKeys, key)
-			}
-			c.values = traceql.AppendAttributeValues(c.values[:0], attribute)
-			for _, value := range c.values {
-				addValue(c, scope, key, value)
-			}
-		}
+		c.addAttributes(span, scope)
 	}
 	for _, kind := range comparedIntrinsics {
 		if value := (traceql.Field{Kind: kind}).GetValue(span); len(value.Text) > 0 {
@@ -84,6 +83,27 @@ func (c *valueCounter) addSpan(span *traceql.Span) {
 	}
 }
 
+// addProcess counts the resource and the host of span under everyOperation.
+func (c *valueCounter) addProcess(span *traceql.Span) {
+	c.cells.startSpan()
+	c.key = append(c.key[:0], everyOperation...)
+	c.cells.addSpan(c.key, 0)
+	addValue(c, traceql.FieldHost, "", traceql.NewString(span.Host))
+	c.addAttributes(span, traceql.FieldResourceAttribute)
+}
+
+func (c *valueCounter) addAttributes(span *traceql.Span, scope traceql.FieldKind) {
+	for key, attribute := range span.IterateAttributes(scope) {
+		if scope == traceql.FieldSpanAttribute {
+			c.spanKeys = append(c.spanKeys, key)
+		}
+		c.values = traceql.AppendAttributeValues(c.values[:0], attribute)
+		for _, value := range c.values {
+			addValue(c, scope, key, value)
+		}
+	}
+}
+
 // addValue leaves out long values, such as stack traces, which nobody would put in a condition.
 func addValue[Text string | []byte](c *valueCounter, scope traceql.FieldKind, key Text, value traceql.Value) {
 	if value.Type == traceql.TypeOpaque || len(value.Text) > maxShownValueBytes || len(key) > maxShownValueBytes {
@@ -92,7 +112,9 @@ func addValue[Text string | []byte](c *valueCounter, scope traceql.FieldKind, ke
 	operationLength := len(c.key)
 	c.text = value.AppendText(append(c.text[:0], byte(value.Type)))
 	c.key = appendKeyPart(appendKeyPart(appendKeyPart(c.key, []byte{byte(scope)}), key), c.text)
-	c.cells.addSpan(c.key, 0)
+	if c.isCounted == nil || c.isCounted[string(c.key[operationLength:])] {
+		c.cells.addSpan(c.key, 0)
+	}
 	c.key = c.key[:operationLength]
 }
 
@@ -117,15 +139,26 @@ func newSelectedCounter(cells *table) traceCounter {
 	}
 }
 
-func newBaselineCounter(cells *table) traceCounter {
-	counter := valueCounter{cells: cells}
+func newBaselineCounter(cells *table, keyParts [][]byte) traceCounter {
+	counter := valueCounter{cells: cells, isCounted: make(map[string]bool)}
+	for _, part := range keyParts {
+		counter.isCounted[string(part)] = true
+	}
+	var resource []byte // Of the previous span.
 	return func(trace *scannedTrace) error {
 		if err := counter.startTrace(trace); err != nil {
 			return err
 		}
+		isFirst := true
 		return trace.forEachSpan(func(span *traceql.Span, isSelected bool) {
-			if !isSelected && trace.isInRange(span) {
-				counter.addSpan(span)
+			if isSelected || !trace.isInRange(span) {
+				return
+			}
+			counter.addSpan(span)
+			if isFirst || !bytes.Equal(resource, span.Source.Resource) {
+				isFirst = false
+				resource = append(resource[:0], span.Source.Resource...)
+				counter.addProcess(span)
 			}
 		})
 	}

@@ -53,8 +53,6 @@ const (
 	failWhenFull overflowPolicy = iota
 	// dropRareCells makes room by dropping the cells with the fewest traces, so it keeps the frequent keys among any number.
 	dropRareCells
-	// ignoreNewKeys counts only the keys that the table was created with.
-	ignoreNewKeys
 )
 
 // table collects the cells of one shard, one trace at a time.
@@ -87,22 +85,21 @@ func newSketch() *ddsketch.DDSketch {
 // startSpan precedes the calls of addSpan for one span, which counts once in each cell.
 func (t *table) startSpan() { t.spanNumber++ }
 
-// addSpan counts the current span under key. It reports whether the table has that key.
-func (t *table) addSpan(key []byte, value float64) bool {
+// addSpan counts the current span under key.
+func (t *table) addSpan(key []byte, value float64) {
 	cell := t.cells[string(key)]
 	if cell == nil {
 		if t.policy == dropRareCells && len(t.cells) >= maxCellCount {
 			t.keepFrequentCells(maxCellCount / 2)
 		}
-		isFull := len(t.cells) >= maxCellCount
-		t.isOverflowed = t.isOverflowed || isFull
-		if isFull || t.policy == ignoreNewKeys {
-			return false
+		if len(t.cells) >= maxCellCount {
+			t.isOverflowed = true
+			return
 		}
 		cell = t.createCell(key)
 	}
 	if cell.lastSpanNumber == t.spanNumber {
-		return true
+		return
 	}
 	cell.lastSpanNumber = t.spanNumber
 	if cell.traceSpans == 0 {
@@ -116,7 +113,6 @@ func (t *table) addSpan(key []byte, value float64) bool {
 	if cell.sketch != nil {
 		_ = cell.sketch.Add(value) // It fails only beyond maxMetricValue.
 	}
-	return true
 }
 
 func (t *table) finishTrace() {
@@ -153,16 +149,14 @@ func sortByTraceCount(cells map[string]*Cell) []*Cell {
 	})
 }
 
-// listCells returns the cells that have a span, as estimates for a population of which the table has the share sampleRate.
+// listCells returns the cells as estimates for a population of which the table has the share sampleRate.
 func (t *table) listCells(sampleRate float64) (cells []*Cell) {
 	if t.policy == dropRareCells {
 		t.keepFrequentCells(maxSentCellCount)
 	}
 	for _, cell := range t.cells {
-		if cell.Count > 0 {
-			cell.scaleToPopulation(sampleRate)
-			cells = append(cells, cell)
-		}
+		cell.scaleToPopulation(sampleRate)
+		cells = append(cells, cell)
 	}
 	return cells
 }

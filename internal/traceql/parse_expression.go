@@ -2,6 +2,7 @@ package traceql
 
 import (
 	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strconv"
 	"strings"
@@ -152,13 +153,29 @@ func (p *parser) compilePattern(offset int, comparison *Expression) {
 		return
 	}
 	pattern := string(comparison.Right.Literal.Text)
-	_, err := regexp.Compile(pattern) // The anchored form would also accept "a)(b".
+	parsed, err := syntax.Parse(pattern, syntax.Perl) // The anchored form would also accept "a)(b".
 	if err == nil {
+		comparison.requiredText = findRequiredText(parsed)
 		comparison.Pattern, err = regexp.Compile(`^(?s:` + pattern + `)$`)
 	}
 	if err != nil {
 		p.failAt(offset, "%v", err)
 	}
+}
+
+// findRequiredText returns the longest literal of a concatenation. A literal U+FFFD also matches invalid UTF-8, so it is not required.
+func findRequiredText(pattern *syntax.Regexp) (longest []byte) {
+	switch {
+	case pattern.Op == syntax.OpLiteral && pattern.Flags&syntax.FoldCase == 0 && !strings.ContainsRune(string(pattern.Rune), unicode.ReplacementChar):
+		return []byte(string(pattern.Rune))
+	case pattern.Op == syntax.OpConcat || pattern.Op == syntax.OpCapture:
+		for _, part := range pattern.Sub {
+			if text := findRequiredText(part); len(text) > len(longest) {
+				longest = text
+			}
+		}
+	}
+	return longest
 }
 
 func (p *parser) parseOperand() *Expression {

@@ -69,6 +69,7 @@ var expectedNamesByQuery = map[string]string{
 	`{ .tags = "y" }`: "a", `{ .tags != "y" }`: "", `{ .tags != "z" }`: "a", `{ .tags !~ "x|z" }`: "", `{ span."with space" }`: "a",
 	`{ .region = "south" }`: "b", `{ resource.region = "south" }`: "", `{ .region = "north" }`: "abcde", `{ span.region != nil }`: "b",
 	`{ resource.service.name =~ "order" }`: "", `{ .service.name =~ "order.*|ledger" }`: "bde", `{ statusMessage =~ ".*refused" }`: "d",
+	`{ .service.name =~ "(?i)ORD.*" }`: "bd", `{ .service.name =~ "(xyz)?(led)g+er" }`: "e", `{ .service.name !~ ".*der.*" }`: "ace",
 	`{ event.exception.type = "IOError" }`: "d", `{ event:name = "exception" }`: "d", `{ link.reason = "retry" }`: "c",
 	`{ link:spanID = "6161616161616161" && link:traceID = trace:id }`: "c", `{ instrumentation:name = "otlptest" && span:id = "6262626262626262" }`: "b",
 	`{ span:parentID = nil }`: "a", `{ status = error }`: "d", `{ span:status != error && kind = server }`: "b", `{ .retrace.entry }`: "ab",

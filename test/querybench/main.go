@@ -46,7 +46,7 @@ func main() {
 func storeTraces(ctx context.Context) error {
 	tracesPerSecond := float64(*traceCount) / period.Seconds()
 	loaded, err := scenario.Load(*scenarioPath, []string{
-		fmt.Sprint("seed=", *seed), fmt.Sprint("duration_s=", period.Seconds()), "warmup_s=0", "drain_s=0", fmt.Sprintf("triggers.0.rate_per_s=%f", tracesPerSecond),
+		fmt.Sprint("seed=", *seed), fmt.Sprint("duration_s=", period.Seconds()), "warmup_s=0", "fleet.services=16", "drain_s=0", fmt.Sprintf("triggers.0.rate_per_s=%f", tracesPerSecond),
 	})
 	if err != nil {
 		return err
