@@ -12,7 +12,7 @@ from opentelemetry.sdk.util.instrumentation import InstrumentationScope
 
 from retrace_otel._agent import FLUSH_TIMEOUT_S, REQUEST_ERRORS, SETTINGS_INTERVAL_S, Agent, AgentConnection
 from retrace_otel._encoder import Source, encode_marker, encode_request
-from retrace_otel._fork import has_unhandled_fork, is_uwsgi_parent, register_fork_handler
+from retrace_otel._fork import block_in_child, has_unhandled_fork, is_uwsgi_parent, register_fork_handler
 from retrace_otel._inherited import InheritedVisits
 from retrace_otel._log import log_warning, logger
 from retrace_otel._queue_client import QueueClient
@@ -44,6 +44,7 @@ class Exporter:
         self._start_threads(is_attached=True)
         # Many children end with exec or os._exit, so over OTLP a child attaches only with its first record.
         register_fork_handler(self._restart_in_child)
+        os.register_at_fork(after_in_child=self._close_inherited_queue)
         atexit.register(self._flush_after_shutdown)
         # A multiprocessing child runs these finalizers instead of the atexit handlers.
         multiprocessing.util.register_after_fork(
@@ -73,9 +74,13 @@ class Exporter:
         if may_use_queue:
             threading.Thread(target=self.queue.run_sender, name="retrace-queue", daemon=True).start()
 
+    def _close_inherited_queue(self) -> None:
+        if has_unhandled_fork():
+            self.recorder.close_in_child()
+            self.queue.close_in_child()
+
     def _restart_in_child(self) -> None:
-        self.recorder.close_in_child()
-        self.queue.close_in_child()
+        self._close_inherited_queue()
         self.parent_visits = self.inherited_visits
         self._start_threads(is_attached=False)
 
@@ -124,6 +129,7 @@ class Exporter:
         return self._is_failing if self._uses_otlp else self.queue.is_failing
 
     def _run_transports(self) -> None:
+        process_id = os.getpid()
         if not self._uses_otlp:
             cause = self.queue.run_while_usable()
             self._uses_otlp = True
@@ -131,11 +137,12 @@ class Exporter:
             logger.warning(
                 "Retrace uses OTLP to %s:%s, which costs more: %s", self._agent.host, self._agent.port, cause
             )
-        self._run_loop()
+        self._run_loop(process_id)
 
-    def _run_loop(self) -> None:
+    def _run_loop(self, process_id: int) -> None:
         next_settings_time = 0.0
         while True:
+            block_in_child(process_id)
             start_time = time.monotonic()
             try:
                 if start_time >= next_settings_time and self._fetch_settings():

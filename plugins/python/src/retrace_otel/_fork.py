@@ -3,6 +3,7 @@
 import os
 import sys
 import threading
+import time
 from collections.abc import Callable
 
 _handlers: list[Callable[[], None]] = []
@@ -42,4 +43,17 @@ def detect_fork() -> None:
                 _handled_process_id = os.getpid()
 
 
-os.register_at_fork(after_in_child=detect_fork)
+def block_in_child(process_id: int) -> None:
+    """Stop a greenlet of that process which continues in a forked child. gevent would log an error if it returned."""
+    while os.getpid() != process_id:
+        time.sleep(3600)
+
+
+def _detect_fork_unless_patched() -> None:
+    """gevent resets its event loop only after these hooks, so the first span starts the greenlets."""
+    monkey = sys.modules.get("gevent.monkey")
+    if not (monkey and monkey.is_module_patched("threading")):
+        detect_fork()
+
+
+os.register_at_fork(after_in_child=_detect_fork_unless_patched)

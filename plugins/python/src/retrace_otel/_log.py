@@ -1,4 +1,4 @@
-"""The plug-in's messages. A handler may start spans, so no caller is in the middle of a write."""
+"""The plug-in's messages. A handler may start spans, so no caller holds the Recorder's lock."""
 
 import logging
 import time

@@ -14,6 +14,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from retrace_otel._agent import Agent, fetch_identity
+from retrace_otel._fork import block_in_child
 from retrace_otel._log import log_warning
 from retrace_otel._queue_file import QueueFile
 from retrace_otel._recorder import Recorder, Transport
@@ -73,6 +74,7 @@ class QueueClient:
         self._agent = agent
         self._recorder = recorder
         self._service = service.encode(errors="replace")[:_MAX_SERVICE_NAME_BYTES]
+        self._process_id = os.getpid()
         self._socket_type = socket.socket  # It must block as the threads do, also if gevent patches the module later.
         self._socket: socket.socket | None = None
         self._connection: socket.socket | None = None  # The socket, after its handshake.
@@ -113,6 +115,7 @@ class QueueClient:
                 delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
             else:
                 recorder.wait_for_wakeup(None)
+        block_in_child(self._process_id)
         recorder.wake_transport()  # The last wake-up may have been for the exporter.
 
     def send_trigger(self, name: str, trace_id: str, trigger_id: int) -> TriggerResult | None:
@@ -145,6 +148,7 @@ class QueueClient:
         """Give up if this process has never had a queue and the agent answers only over HTTP."""
         delay_s, next_probe_time, has_http_answer = _MIN_RETRY_DELAY_S, 0.0, False
         while True:
+            block_in_child(self._process_id)
             try:
                 return self._connect_once()
             except (OSError, MemoryError) as error:

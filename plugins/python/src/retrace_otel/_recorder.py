@@ -81,6 +81,7 @@ class Recorder:
         self._waiting_start_count = 0  # Of the items with a start_ms.
         self._waiting_since_ms = 0  # At most the least start_ms, or zero if there is none.
         self._loss_time = math.inf  # On the monotonic clock. A queue has its own words.
+        self._warning = ""  # Of the latest drop that is not logged.
         self._is_writing = False
         self._nested_writes: deque[tuple[Callable[[Any, Any], object], object, object]] = deque()
 
@@ -91,11 +92,17 @@ class Recorder:
             source = self._sources.get(key) or self._add_source(key, span)
             if self._run_write(self._write_span, source, encode_span(span)) is False:
                 limits = f"RETRACE_MAX_QUEUE_SIZE={self._max_item_count} items or {self._max_bytes} bytes"
-                log_warning(f"dropped spans: its backlog has {limits}")
+                self._warning = f"dropped spans: its backlog has {limits}"
         except SpanSizeError:
-            log_warning(f"dropped a span above {MAX_SPAN_BYTES} bytes")
+            self._warning = f"dropped a span above {MAX_SPAN_BYTES} bytes"
         except Exception as error:  # Spans hold arbitrary application values.
-            log_warning(f"dropped a span that cannot be encoded: {error!r}")
+            self._warning = f"dropped a span that cannot be encoded: {error!r}"
+
+    def log_drops(self) -> None:
+        """The caller does not hold `lock`: a handler's own lock may be held by a thread that starts a span."""
+        if warning := self._warning:
+            self._warning = ""
+            log_warning(warning)
 
     def add_line(self, line: str) -> None:
         """Record a line of a visit that the agent already knows. The caller holds `lock`."""

@@ -121,13 +121,14 @@ class DirectSpan(Span):
         detect_fork()  # A child must not write to the queue of its parent.
         processor = self._plan.processor
         with processor.lock:
-            if self._end_time is None:
+            if has_ended := self._end_time is not None:
+                ended_visit = None
+            else:
                 self._end_time = time_ns() if end_time is None else end_time
                 ended_visit = processor.end_span(self, type(self._attributes) is not dict)
-            else:
-                Span.end(self)  # It logs a warning.
-                return
-        if ended_visit:
+        if has_ended:
+            Span.end(self)  # It logs a warning.
+        elif ended_visit:
             processor.finish_visit(ended_visit)
 
     def _create_list(self, max_length: int | None) -> object:
@@ -135,12 +136,9 @@ class DirectSpan(Span):
         return BoundedList(max_length)
 
     def _bound_attributes(self) -> None:
-        with self._plan.processor.lock:
-            if not isinstance(attributes := self._attributes, BoundedAttributes):
-                limits = self._limits
-                self._attributes = BoundedAttributes(
-                    limits.max_span_attributes, attributes, False, limits.max_span_attribute_length
-                )
+        if not isinstance(attributes := self._attributes, BoundedAttributes):
+            max_count, max_length = self._limits.max_span_attributes, self._limits.max_span_attribute_length
+            self._attributes = BoundedAttributes(max_count, attributes.copy(), False, max_length)
 
 
 def install_tracer(provider: TracerProvider, processor: VisitProcessor) -> None:
