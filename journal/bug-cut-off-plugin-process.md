@@ -11,7 +11,9 @@
 - **Cost:** While such an exporter runs, all traces list its host. That loss stays if the token is restored and the backlog arrives. The holder of a revoked token can cause it until the agent restarts.
   An export with a token hashes it twice. Speed was not measured.
 
-**Open** for a process that the agent does not hear, or whose token was revoked before the agent started, which a tester confirmed for a takeover: the digests of earlier tokens are not handed over, and that was not attempted. In the reproduction the agent receives the same input as after a kill: a closed
+With [the queue](plugin-queue.md) neither cause exists: it needs no token, and the kernel tells the agent whether the process is alive.
+
+**Open** over OTLP for a process that the agent does not hear, or whose token was revoked before the agent started, which a tester confirmed for a takeover: the digests of earlier tokens are not handed over, and that was not attempted. In the reproduction the agent receives the same input as after a kill: a closed
 connection, and then nothing. It must therefore give both the same status. Either every killed process marks all later traces for ever, or the loss ends after some time, which the
 cut-off process can exceed. A longer time only moves the limit, and each kill then marks that much more traffic. The protocol has no operating-system process ID to probe, and a process behind a
 proxy or in another PID namespace could not be probed. This part rests on that argument, and no code was tried. A counted caller still reports such a callee as `call_unresolved`.

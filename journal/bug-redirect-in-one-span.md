@@ -8,5 +8,17 @@
 - **Cost:** One wrapper call for each request of `http.client`; not measured. A redirect or retry is `call_unresolved` if one hop records no span, as it already was with a span for each hop.
 - **Regression:** [A263](bug-proxied-redirect.md), which is fixed.
 
-**Open** in Java and for `aiohttp`, for which nothing was built. Each client would need its own instrumentation, in Java of its bytecode, because the plug-in sees one injection.
-`TestJavaRedirectExpectsACalleeForEachRequest` is the expected failure.
+## Java and aiohttp
+
+The plug-in sees one injection, so each client needs its own hook. The Python plug-in wraps `aiohttp.ClientResponse.start` at that instrumentation's first span.
+The Java plug-in adds an instrumentation module to the Java agent, with advice on the method that follows a redirect in the JDK's two clients and in Apache HttpClient 4 and 5.
+
+| Option | Result |
+|---|---|
+| Infer the second request from a callee's status 3xx | Rejected: it finds nothing when the redirecting server is the lost one. |
+| Find the span by the current context | Rejected: the JDK's client follows a redirect on its own thread. The breadcrumb in the next request's headers names the span. |
+| Call the propagator from the advice | It failed with a `VerifyError` in the service: Apache HttpClient 4 has Java 6 class files, which cannot call a static method of an interface. The call is now in an injected helper class. |
+
+`TestJavaRedirectExpectsACalleeForEachRequest` runs the four clients under agents 2.0 and 2.34, and `TestAiohttpRedirectExpectsACalleeForEachRequest` covers `aiohttp`.
+
+**Open** for a Java client with no hook, without the Java agent, or without the `tracecontext` propagator. `TestRedirectWithNoJavaAgentExpectsACalleeForEachRequest` is the expected failure.

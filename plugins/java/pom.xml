@@ -28,6 +28,16 @@
       <scope>provided</scope>
     </dependency>
     <dependency>
+      <!-- The oldest supported Java agent. -->
+      <groupId>io.opentelemetry.javaagent</groupId>
+      <artifactId>opentelemetry-javaagent-extension-api</artifactId>
+      <version>2.0.0-alpha</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion><groupId>io.opentelemetry</groupId><artifactId>*</artifactId></exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>com.google.code.gson</groupId>
       <artifactId>gson</artifactId>
       <version>2.15.0</version>

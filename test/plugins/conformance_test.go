@@ -269,22 +269,33 @@ func TestPythonForkStartsItsOwnVisits(t *testing.T) {
 }
 
 func TestPythonTriggersUnderGevent(t *testing.T) {
-	t.Parallel()
-	driver := pythonLoader.startDriver(t, startMockAgent(t))
-	driver.runCommand(t, command{Op: "patch_with_gevent"})
-	driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer})
-	require.Equal(t, "accepted", driver.runCommand(t, command{Op: "trigger", Span: "a", Name: "slow"})["code"])
+	runForEachTransport(t, []loader{pythonLoader}, func(t *testing.T, l loader) {
+		agent := l.startAgent(t)
+		driver := l.startDriver(t, agent, "OTEL_TRACES_EXPORTER=none") // gevent logs an error for the SDK's own thread.
+		driver.runCommand(t, command{Op: "patch_with_gevent"})
+		driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer})
+		require.Equal(t, "accepted", driver.runCommand(t, command{Op: "trigger", Span: "a", Name: "slow"})["code"])
+		driver.runCommand(t, command{Op: "serve_in_fork", Parent: "a", Count: 1}) // Its threads are greenlets.
+		agent.takeExports(t, func(e exports) bool { return len(e.spans) == 3 })
+		require.NotContains(t, readFile(t, driver.logPath), "Traceback")
+	})
 }
 
 func TestPythonExportsUnderUWSGI(t *testing.T) {
-	t.Parallel()
+	runForEachTransport(t, []loader{pythonLoader}, checkExportsUnderUWSGI)
+}
+
+func checkExportsUnderUWSGI(t *testing.T, l loader) {
 	for _, options := range [][]string{{"--master"}, {"--master", "--lazy-apps"}} {
 		t.Run(strings.Join(options, ""), func(t *testing.T) {
 			t.Parallel()
-			agent, directory, socketPath := startMockAgent(t), pythonLoader.installDriver(t), t.TempDir()+"/http"
+			agent, directory, socketPath := l.startAgent(t), l.installDriver(t), t.TempDir()+"/http"
 			arguments := stack.BuildCommand(stack.Python, stack.Plugin, directory, agent.URL, append(options, "--processes", "2",
 				"--die-on-term", "--no-orphans", "--worker-reload-mercy", "10", "--http-socket", socketPath, "--virtualenv", directory+"/venv", "--wsgi-file", "testdata/python/wsgi.py")...)
 			arguments[slices.Index(arguments, directory+"/venv/bin/python")] = directory + "/venv/bin/uwsgi"
+			if l.usesQueue {
+				arguments = slices.Insert(arguments, 0, "RETRACE_SOCKET="+agent.queue.Options.SocketPath)
+			}
 			server := startDriverProcess(t, arguments).process
 			client := &http.Client{Timeout: testutil.Timeout / 4, Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 				return new(net.Dialer).DialContext(ctx, "unix", socketPath)
@@ -304,6 +315,7 @@ func TestPythonExportsUnderUWSGI(t *testing.T) {
 			require.NoError(t, server.Wait())
 			last := agent.takeRecords(t, 0)
 			require.Empty(t, append(actual.uncountedSpans, last.uncountedSpans...))
+			require.Equal(t, l.usesQueue, len(actual.headers) == 0)
 			lastWatermarks := map[string]int64{}
 			for index, request := range append(actual.watermarks, last.watermarks...) {
 				lastWatermarks[strings.Fields(append(actual.headers, last.headers...)[index])[2]] = request.millis

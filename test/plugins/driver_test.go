@@ -3,6 +3,7 @@
 package plugins
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"os"
@@ -51,6 +52,7 @@ type loader struct {
 	versions             string // Shell assignments for stack.Install.
 	runtime              string // Replaces the program node.
 	usesQueue            bool   // startAgent gives the agent a socket.
+	repository           string // Has the plug-in and the driver, if they are not those of this repository.
 }
 
 var (
@@ -119,7 +121,7 @@ type driver struct {
 
 func (l loader) installDriver(t testing.TB) (directory string) {
 	testutil.RequireProgram(t, l.program, "see examples/README.md")
-	directory, err := stack.Install(t.Context(), repository, l.language, l.application, l.versions)
+	directory, err := stack.Install(t.Context(), cmp.Or(l.repository, repository), l.language, l.application, l.versions)
 	if err != nil && os.Getenv("CI") != "true" {
 		t.Skipf("the toolchain is too old or cannot reach its registry: %v", err)
 	}
@@ -136,9 +138,9 @@ func (l loader) buildCommand(t testing.TB, tracing stack.Tracing, agentURL strin
 	arguments := []string{"-Xlog:disable", "-Xlog:all=warning:stderr", "driver.Driver"} // The JVM's default is stdout, which carries the responses.
 	switch {
 	case l.language == stack.Python:
-		arguments = []string{"testdata/python/driver.py"}
+		arguments = []string{cmp.Or(l.repository, repository) + "/test/plugins/testdata/python/driver.py"}
 	case l.language == stack.Node:
-		arguments = []string{"testdata/node/driver.js"}
+		arguments = []string{cmp.Or(l.repository, repository) + "/test/plugins/testdata/node/driver.js"}
 	case l.useAutoconfiguration && tracing != stack.Untraced:
 		arguments = slices.Insert(arguments, 0, "-Dotel.java.global-autoconfigure.enabled=true")
 		if tracing == stack.Stock {

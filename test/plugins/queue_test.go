@@ -120,6 +120,42 @@ func TestQueueLosesNothing(t *testing.T) {
 	})
 }
 
+// On a host with hundreds of processes, most queues have the minimum size.
+func TestSmallestQueueLosesNothing(t *testing.T) {
+	runForLoaders(t, []loader{javaSDKLoader, pythonLoader, nodeLoader, goLoader}, func(t *testing.T, l loader) {
+		agent := newQueueAgent(t)
+		agent.Options.BudgetBytes = 64 << 10
+		client := l.startQueueClient(t, agent.start())
+		defer agent.drainInBackground(t)()
+		client.serveVisits(t, 300, nil)
+		client.serveVisits(t, 3, map[string]string{"body": strings.Repeat("x", 100_000)})
+		require.Empty(t, client.requireNoLoss(t).Drops)
+	})
+}
+
+func TestConcurrentThreadsKeepTheOrderOfEachVisit(t *testing.T) {
+	const threadCount, visitsPerThread = 8, 500
+	runForLoaders(t, []loader{javaSDKLoader, pythonLoader}, func(t *testing.T, l loader) {
+		agent := newQueueAgent(t).start()
+		client := l.startQueueClient(t, agent)
+		defer agent.drainInBackground(t)()
+		client.runCommand(t, command{Op: "serve_in_threads", Count: visitsPerThread, Attributes: map[string]string{"body": strings.Repeat("x", 500)}})
+		client.visitCount = threadCount * visitsPerThread
+		records := client.requireNoLoss(t)
+		require.Empty(t, records.Drops)
+		kinds := map[model.TraceID][]model.EventKind{}
+		for _, event := range records.Events {
+			kinds[event.TraceID] = append(kinds[event.TraceID], event.Kind)
+		}
+		for _, actual := range kinds {
+			require.Equal(t, []model.EventKind{model.EventVisitStart, model.EventCall, model.EventVisitEnd}, actual)
+		}
+		for _, span := range records.Spans {
+			decodeQueuedSpan(t, span)
+		}
+	})
+}
+
 func TestQueueReportsEachLoss(t *testing.T) {
 	runForLoaders(t, queueLoaders, func(t *testing.T, l loader) {
 		agent := newQueueAgent(t).start()

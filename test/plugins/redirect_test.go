@@ -33,7 +33,7 @@ func countRedirectedCalls(t *testing.T, l loader, program string, paths ...strin
 func countProgramCalls(t *testing.T, l loader, arguments ...string) (callCount, markerCount int) {
 	agent := startMockAgent(t)
 	l.runProgram(t, stack.Plugin, agent, arguments...)
-	records := takeVisitRecords(t, agent)
+	records := agent.takeRecords(t, 0) // The program has exited.
 	for _, record := range records.filterRecords("C") {
 		fields := strings.Fields(record)
 		id, err := strconv.ParseUint(fields[2], 16, 64)
@@ -46,7 +46,13 @@ func countProgramCalls(t *testing.T, l loader, arguments ...string) (callCount, 
 			callCount++
 		}
 	}
-	require.Regexp(t, " "+strconv.Itoa(callCount+markerCount)+"$", records.filterRecords("E")[0])
+	countedCalls := 0
+	for _, record := range records.filterRecords("E") {
+		count, err := strconv.Atoi(strings.Fields(record)[6])
+		require.NoError(t, err)
+		countedCalls += count
+	}
+	require.Equal(t, callCount+markerCount, countedCalls)
 	return callCount, markerCount
 }
 
@@ -74,10 +80,26 @@ func TestPythonRedirectThroughAProxyExpectsNoCalleeAtADeclaredDestination(t *tes
 }
 
 func TestJavaRedirectExpectsACalleeForEachRequest(t *testing.T) {
+	const clientCount = 4
+	runForLoaders(t, []loader{javaAgentLoader, selectJava("2.0.0", "1.37.0")}, func(t *testing.T, l loader) {
+		callCount, markerCount := countRedirectedCalls(t, l, "driver.Redirect", "/0", "/2")
+		require.Equal(t, 2*clientCount, callCount)
+		require.Equal(t, 3*clientCount, markerCount)
+	})
+}
+
+func TestRedirectWithNoJavaAgentExpectsACalleeForEachRequest(t *testing.T) {
 	paths := []string{"/1"}
 	if isControl := testutil.StartKnownIssue(t); isControl {
 		paths = []string{"/0", "/0"}
 	}
-	callCount, markerCount := countRedirectedCalls(t, javaAgentLoader, "driver.Redirect", paths...)
+	callCount, markerCount := countRedirectedCalls(t, javaSDKLoader, "driver.ManualRedirect", paths...)
 	require.Equal(t, 2, max(callCount, markerCount), testutil.KnownIssue)
+}
+
+func TestAiohttpRedirectExpectsACalleeForEachRequest(t *testing.T) {
+	t.Parallel()
+	callCount, markerCount := countRedirectedCalls(t, pythonLoader, "testdata/python/redirect_aiohttp.py", "/0", "/2")
+	require.Equal(t, 2, callCount)
+	require.Equal(t, 3, markerCount)
 }

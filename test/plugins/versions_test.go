@@ -5,6 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // selectJava returns a loader whose application has apiVersion. With no agentVersion it also uses that SDK.
@@ -49,6 +53,27 @@ func TestSupportedVersions(t *testing.T) {
 		checkExitFlushesEachSpanOnce(t, l)
 		l.usesQueue = true
 		checkExistingPipeline(t, l)
+	})
+}
+
+// The archive has the plug-ins and drivers of that release. They know no queue, and the agent is the real one.
+func TestReleasedPluginsKeepWorking(t *testing.T) {
+	released := []loader{javaAgentLoader, selectPython("1.46.2"), selectNode("0.200.0", "0.57.1", "")}
+	directory := testutil.ExtractFixture(t, "testdata/f4a6daf.zip", nil)
+	d, _ := startCluster(t, []string{released[0].name, released[1].name, released[2].name}, 64*bytesize.MB, 1)
+	runForLoaders(t, released, func(t *testing.T, l loader) {
+		l.repository = directory
+		driver := l.startDriverWithURL(t, d.findAgent(l.name).HTTPURL)
+		id, err := model.ParseTraceID(driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer})["trace_id"])
+		require.NoError(t, err)
+		driver.runCommand(t, command{Op: "start", Span: "b", Kind: kindInternal, Parent: "a"})
+		driver.runCommand(t, command{Op: "end", Span: "b"})
+		driver.runCommand(t, command{Op: "end", Span: "a"})
+		testutil.WaitUntil(t, "the trigger is accepted", func() bool {
+			return driver.runCommand(t, command{Op: "trigger", Span: "a", Name: "test"})["code"] == "accepted"
+		})
+		driver.waitForExit(t)
+		d.waitForCompleteTrace(t, id, "exact", map[string]int{l.name: 2})
 	})
 }
 

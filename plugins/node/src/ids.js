@@ -2,7 +2,7 @@
 
 const { randomBytes } = require('node:crypto');
 
-const POOL_BYTES = 1024; // An ID keeps its pool alive.
+const POOL_BYTES = 4096; // An ID keeps its pool alive.
 let pool = '';
 let offset = 0;
 

@@ -104,7 +104,7 @@ def encode_attributes(tag: bytes, attributes: Mapping[str, object] | None) -> by
     return b"".join(parts)
 
 
-# By key: the latest value of a span's attribute and its encoding. Many values are constants, such as a method or a host.
+# By key: the latest value of a span's attribute and its encoding. Many are constants, such as a method or a host.
 _latest_attributes: dict[str, tuple[object, bytes]] = {}
 _key_fields: dict[str, bytes] = {}
 _encoded_names: dict[str, bytes] = {}

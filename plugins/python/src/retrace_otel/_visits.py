@@ -3,7 +3,7 @@
 import random
 import threading
 import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from opentelemetry.context import Context
@@ -83,7 +83,7 @@ class _SpanState:
     """Most spans keep the defaults, which cost nothing as attributes of the class."""
 
     call_id = span_id = ""  # Of the latest injection.
-    sent_call_id = ""  # Of the latest request that http.client has sent.
+    sent_call_id = ""  # Of the latest request that an observed client has sent.
     request_count = marker_count = 0
     is_covered = False
     is_overwritten = False  # A descendant has overwritten the injection of call_id.
@@ -144,6 +144,7 @@ def _overwrites_call(carrier: object, state: _SpanState) -> bool:
 class VisitProcessor(SpanProcessor):
     def __init__(self, exporter: Exporter) -> None:
         self._exporter = exporter
+        self.on_first_client_span: dict[str, Callable[[], None]] = {}  # By the name of the span's scope.
         self._reset_process_state()
         register_fork_handler(self._reset_process_state)
 
@@ -187,6 +188,8 @@ class VisitProcessor(SpanProcessor):
             _track_added_links(span, state)
         elif kind == PRODUCER and (scope := span.instrumentation_scope):
             state.is_pika_publish = scope.name.startswith(_PIKA_SCOPE_PREFIX)
+        elif kind == CLIENT and (hook := self.on_first_client_span.pop(span.instrumentation_scope.name, None)):
+            hook()
 
     def on_end(self, span: ReadableSpan) -> None:
         detect_fork()  # A child must not write to the queue of its parent.
@@ -223,6 +226,7 @@ class VisitProcessor(SpanProcessor):
 
     def finish_visit(self, visit: _Visit) -> None:
         """Follow the result of `end_span`, without `lock`."""
+        self._recorder.log_drops()
         if visit.parent_visits:
             self._exporter.flush_inherited_visit(visit.parent_visits)
 

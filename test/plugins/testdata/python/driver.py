@@ -7,6 +7,7 @@ import signal
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from importlib import import_module
 from types import MappingProxyType
@@ -158,6 +159,10 @@ def run_command(command):
             serve_with_signals(command)
         case "fork_idle_child":
             result = fork_idle_child()
+        case "serve_in_threads":
+            sys.setswitchinterval(1e-5)
+            with ThreadPoolExecutor(8) as executor:
+                list(executor.map(serve_requests, [command] * 8))
         case "generate":
             generate_spans(tracer, command["count"], command["rate"])
         case "flush":

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** The address of the local agent, and its latest answer to GET /api/v1/propagation. */
@@ -112,6 +113,14 @@ final class Agent {
       nextIdentityMillis = Threads.readClockMillis() + Exporter.SETTINGS_INTERVAL_MILLIS;
       Threads.createDaemonThread("retrace-identity", this::fetchIdentity).start();
     }
+  }
+
+  /** Reports whether a destination is declared external. {@code port} may be null. */
+  boolean isExternal(String address, Object port) {
+    Pattern pattern = externalAddresses;
+    String host = address.toLowerCase(Locale.ROOT);
+    return pattern != null
+        && (pattern.matcher(host).matches() || pattern.matcher(host + ":" + port).matches());
   }
 
   static boolean isSameHost(String first, String second) {

@@ -13,7 +13,6 @@ import io.opentelemetry.sdk.trace.ReadableSpan;
 import java.net.URLConnection;
 import java.util.Collection;
 import java.util.LinkedHashSet;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,11 +38,13 @@ final class BreadcrumbPropagator implements TextMapPropagator {
 
   private final Agent agent;
   private final Recorder recorder;
+  private final Redirects redirects;
   private TextMapPropagator delegate; // Final once the SDK is built.
 
   BreadcrumbPropagator(Agent agent, Recorder recorder) {
     this.agent = agent;
     this.recorder = recorder;
+    redirects = new Redirects(agent, recorder);
   }
 
   /** Takes over the next of the service's propagators, and returns its replacement. */
@@ -63,6 +64,9 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   @Override
   @SuppressWarnings("unchecked")
   public <C> void inject(Context context, C carrier, TextMapSetter<C> setter) {
+    if (carrier instanceof Object[] && redirects.acceptCarrier((Object[]) carrier)) {
+      return;
+    }
     Span span = Span.fromContext(context);
     if (carrier instanceof AtomicReference) {
       ((AtomicReference<Object>) carrier)
@@ -169,17 +173,11 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   }
 
   private boolean isExternal(Span span) {
-    Pattern pattern = agent.externalAddresses;
-    if (pattern == null || !(span instanceof ReadableSpan)) {
+    if (agent.externalAddresses == null || !(span instanceof ReadableSpan)) {
       return false;
     }
     String address = ((ReadableSpan) span).getAttribute(ADDRESS);
-    if (address == null) {
-      return false;
-    }
-    String host = address.toLowerCase(Locale.ROOT);
-    return pattern.matcher(host).matches()
-        || pattern.matcher(host + ":" + ((ReadableSpan) span).getAttribute(PORT)).matches();
+    return address != null && agent.isExternal(address, ((ReadableSpan) span).getAttribute(PORT));
   }
 
   @Override

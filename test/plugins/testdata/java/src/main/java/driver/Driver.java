@@ -89,6 +89,7 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       case "end" -> spans.get(command.span).end();
       case "set_all_fields" -> setAllFields(spans.get(command.span));
       case "serve" -> serveRequests(command);
+      case "serve_in_threads" -> serveInThreads(command);
       case "generate" -> new SpanGenerator(tracer).generateSpans(command.count, command.rate);
       case "flush" -> SdkFlush.flushProvider();
       case "end_after_shutdown" ->
@@ -161,6 +162,22 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
     Context parent = propagator.extract(Context.root(), carrier, this);
     startSpan("server", SpanKind.SERVER, parent, command).end();
     return carrier.get("tracestate");
+  }
+
+  private void serveInThreads(Command command) throws InterruptedException {
+    Thread[] threads = new Thread[8];
+    for (int index = 0; index < threads.length; index++) {
+      threads[index] =
+          new Thread(
+              () -> {
+                Thread.currentThread().interrupt(); // It would close a channel that this uses.
+                serveRequests(command);
+              });
+      threads[index].start();
+    }
+    for (Thread thread : threads) {
+      thread.join();
+    }
   }
 
   private void serveRequests(Command command) {
