@@ -52,3 +52,24 @@ built later: see [agent-cpu.md](agent-cpu.md#the-feeds-lookups).
 The file stores no offsets, and its size is the budget. The new parts therefore take the end of the page pool, and everything else
 stays where version 1 had it. Each page there is copied and its table entry replaced, so a crash at any point leaves a valid file
 of version 1. A second file was rejected, because it would exceed the budget until the ring had wrapped.
+
+## False matches on a large fleet
+
+A full set of a 1 GB buffer matched 4.9 keys in a million. That is the limit of the key, not of the table: 5 million entries among 2⁴⁰ keys. Over 4,000 hosts,
+about 2% of whole traces would have listed a host that never had them.
+
+| Option | Bytes per trace | Verdict |
+|---|---|---|
+| Longer keys in the feed | 6.7 | Rejected. Two more bytes for every host and trigger. |
+| 16 more bits in the set, which the leader compares | 8.0 | Enough against false matches, but a [merged feed](merged-feed.md) also needs the shard. |
+| **The other 24 bits of the hash, in a row beside each bucket** | 9.1 | Built. A lookup reads the row only after a match. |
+
+By calculation one whole trace in 900 million now lists a host for a false match. A 1 GB buffer keeps its 5 million entries and gives up 2% of its history.
+A buffer of 64 MB keeps its history and holds 700,000 entries in place of 1,200,000. An upgraded buffer starts with an empty set, and says so in its coverage.
+
+## The exact key cache
+
+It was 32,768 lines of eight keys. That is 4.4 s at 60,000 triggers/s on average, but a key's own line fills at random: after 5 s, when its stock spans arrive, under a third of the
+keys remained by calculation. It is now 4,096 queues of up to 256 keys, whose times vary little. From 64 MB on, a key stays for 6 s at 120,000/s. Only an arrival is looked up, by a scan of 1 KiB.
+
+A buffer above 128 MB no longer has the unused filter. `BenchmarkFeed`, two alternating runs with both changes: 102 and 111 ns per key fell to 86 and 96 for 1 GB, and 59 and 70 to 57 for 64 MB.
