@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"time"
 
@@ -30,11 +29,10 @@ func (n *Node) followCondition(ctx context.Context) {
 		utilization := meter.measureUtilization()
 		n.hub.SetSaturated(utilization >= saturatedUtilization)
 		n.paceIndexes(&pacer)
-		indexErr := n.store.CheckIndexes()
 		n.cluster.SetCondition(raftgroup.Condition{
 			SlowNetwork: n.hub.IsNodeSlow(n.cluster.GetSelf().Name),
 			Loaded:      utilization >= loadedUtilization || n.getMeanShardLoad() >= loadedShardLoad,
-			FailedStore: errors.Is(indexErr, store.ErrIndexWrite) || errors.Is(indexErr, store.ErrIndexRebuild) || n.store.CheckLocation() != nil,
+			FailedStore: store.PreventsLeading(n.store.CheckIndexes()) || n.store.CheckLocation() != nil,
 		})
 	}
 }

@@ -11,9 +11,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/store/indexer"
+
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
-	"github.com/dalmora-pay/retrace/internal/store"
 )
 
 const (
@@ -153,7 +154,7 @@ func (o shardOperation[Request, Response]) runLocally(
 	}
 	onPrepared()
 	if forwarded.CanFailOver {
-		ctx = store.WithFailover(ctx)
+		ctx = indexer.WithFailover(ctx)
 	}
 	return o.serve(replica, ctx, forwarded.Request)
 }

@@ -29,9 +29,9 @@ var (
 	endPositionOperation = shardOperation[struct{}, int64]{"/shard/v1/end-position", (*replica).waitForReadIndex, (*replica).getEndPosition}
 )
 
-// waitForReadIndex fails at once if the store's index lags, so that requests skip this replica.
+// waitForReadIndex fails at once if the store is behind, so that requests skip this replica.
 func (r *replica) waitForReadIndex(ctx context.Context) error {
-	if err := r.store.CheckIndexLag(); err != nil {
+	if err := r.store.CheckReadable(); err != nil {
 		return err
 	}
 	return r.group.WaitForReadIndex(ctx)

@@ -202,10 +202,10 @@ func (s *Shard) readSegments(
 			continue
 		}
 		var pages []segment.Page
-		header, err := s.readSegmentHeader(ctx, reader.packs, pack.ID, offset)
+		header, err := s.indexer.ReadSegmentHeader(ctx, reader.packs, pack.ID, offset)
 		var isLarge bool
 		if err == nil && header.Length > maxWholeBytes {
-			err = s.readFooter(ctx, reader.packs, pack.ID, offset, func(_ catalog.Extent, footer table.Decoded) {
+			err = s.indexer.ReadFooter(ctx, reader.packs, pack.ID, offset, func(_ catalog.Extent, footer table.Decoded) {
 				isLarge = slices.ContainsFunc(footer.ListRows(), func(row table.Row) bool { return row.PageLength > segment.StreamBufferBytes })
 			})
 		}
@@ -246,7 +246,7 @@ func (s *Shard) readPagesSeparately(
 	ctx context.Context, reader *traceReader, pack catalog.Pack, offset int64,
 ) (pages []segment.Page, largePages map[int]index.Location, err error) {
 	var rows []table.Row
-	if err := s.readFooter(ctx, reader.packs, pack.ID, offset, func(_ catalog.Extent, footer table.Decoded) { rows = footer.ListRows() }); err != nil {
+	if err := s.indexer.ReadFooter(ctx, reader.packs, pack.ID, offset, func(_ catalog.Extent, footer table.Decoded) { rows = footer.ListRows() }); err != nil {
 		return nil, nil, err
 	}
 	largePages, pageReader := make(map[int]index.Location), traceReader{packs: reader.packs, state: reader.state}

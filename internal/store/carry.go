@@ -33,7 +33,7 @@ func (s *Shard) hasTriggerSince(id model.TraceID, unixMicro int64) bool {
 // writtenAtUnixMicro is kept.
 func (s *Shard) outlivesPack(id model.TraceID, writtenAtUnixMicro int64) bool {
 	coveredUntil := writtenAtUnixMicro + s.node.config.getExpiryMargin().Microseconds()
-	if s.clock.getTime().UnixMicro() > coveredUntil { // A pending trigger may have been repeated until now.
+	if s.clock.GetTime().UnixMicro() > coveredUntil { // A pending trigger may have been repeated until now.
 		coveredUntil = math.MinInt64
 	}
 	return s.hasTriggerSince(id, coveredUntil)
@@ -45,7 +45,7 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 	var indexes []int
 	var ids []model.TraceID
 	var revision model.Revision
-	cutoff := s.clock.getTime().Add(-s.node.config.getExpiryMargin()).UnixMicro()
+	cutoff := s.clock.GetTime().Add(-s.node.config.getExpiryMargin()).UnixMicro()
 	for index := range builder.Count() {
 		builder.GetRevision(index, &revision)
 		if header := &revision.Header; header.Revision > 1 && header.Revision != discardedRevision &&
@@ -104,7 +104,7 @@ func (s *Shard) limitExpiry(state *catalog.Catalog, startPosition int64) int64 {
 	expiring := *state
 	expiring.EndPosition = startPosition
 	locations, err := s.index.FindPages(&expiring, ids)
-	if err != nil && s.checkIndexProgress() == nil {
+	if err != nil && s.indexer.CheckProgress() == nil {
 		return state.StartPosition // The index is being rebuilt, and a collection may have loaded its trace before that.
 	}
 	if err != nil {
@@ -128,13 +128,13 @@ func (s *Shard) limitExpiry(state *catalog.Catalog, startPosition int64) int64 {
 // its successors, because its expiry may be what removes the damage.
 func (s *Shard) limitUnindexedExpiry(state *catalog.Catalog, ids []model.TraceID, position int64) int64 {
 	pack, _ := state.FindPackAt(max(position, state.StartPosition))
-	failure, config := s.indexer.failure.Load(), &s.node.config
-	if failure == nil || failure.position < state.StartPosition { // The index is about to advance.
+	failure, config := s.indexer.GetFailure(), &s.node.config
+	if failure == nil || failure.Position < state.StartPosition { // The index is about to advance.
 		return pack.Position
 	}
 	// A trigger from before the stall may have loaded its trace, even if the pack was due by then.
-	lastClaimAt := max(pack.WrittenAtUnixMicro+(config.Retention+config.getExpiryMargin()).Microseconds(), failure.startTime.UnixMicro())
-	retainedSince := s.clock.getTime().Add(-config.Retention).UnixMicro()
+	lastClaimAt := max(pack.WrittenAtUnixMicro+(config.Retention+config.getExpiryMargin()).Microseconds(), failure.StartTime.UnixMicro())
+	retainedSince := s.clock.GetTime().Add(-config.Retention).UnixMicro()
 	hasClaim := func(trigger model.Trigger) bool {
 		return trigger.Name != "" && trigger.AcceptedAtUnixMicro > retainedSince && trigger.AcceptedAtUnixMicro <= lastClaimAt
 	}
@@ -156,9 +156,9 @@ func (s *Shard) findRequiredPosition(state *catalog.Catalog, id model.TraceID, p
 		return pack.Position
 	}
 	// A read that only waited for the index, or that the shard's closure interrupted, does not show that the trace is unreadable.
-	isInconclusive := s.ctx.Err() != nil || errors.Is(err, index.ErrBehind) && s.checkIndexProgress() == nil
+	isInconclusive := s.ctx.Err() != nil || errors.Is(err, index.ErrBehind) && s.indexer.CheckProgress() == nil
 	// An unreadable trace stays pending, so it delays the expiry only for the retention of its trigger.
-	if pack, _ := state.FindPackAt(pagePosition); isInconclusive || err != nil && s.hasTriggerSince(id, s.clock.getTime().Add(-s.node.config.Retention).UnixMicro()) {
+	if pack, _ := state.FindPackAt(pagePosition); isInconclusive || err != nil && s.hasTriggerSince(id, s.clock.GetTime().Add(-s.node.config.Retention).UnixMicro()) {
 		return pack.Position
 	}
 	return math.MaxInt64

@@ -31,7 +31,7 @@ type carryBudget struct {
 
 // acquirePermit first waits for the earlier segments of the shard, which may need the permit too and must be written first.
 func (b *carryBudget) acquirePermit(ctx context.Context, s *Shard) error {
-	err := s.allocator.waitForPredecessors(ctx, b.term, b.sequence)
+	err := s.allocator.WaitForPredecessors(ctx, b.term, b.sequence)
 	if err == nil {
 		err = s.node.carryPermit.Acquire(ctx, 1)
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/store/clock"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -12,8 +14,8 @@ func TestStalledComparisonIsNoClockLag(t *testing.T) {
 	cluster := startCluster(t, Config{}, useSmallLimits)
 	cluster.waitForConnections()
 	cluster.mutex.Lock() // The comparison stalls before it sends its requests.
-	time.AfterFunc(minClockLag*5/4, cluster.mutex.Unlock)
+	time.AfterFunc(clock.MinLag*5/4, cluster.mutex.Unlock)
 	shard := cluster.getLeaderShard()
-	shard.compareClocks(time.Now())
-	require.Zero(t, shard.clock.lag.Load())
+	shard.clock.Compare(t.Context(), time.Now())
+	require.Zero(t, shard.clock.GetLag())
 }

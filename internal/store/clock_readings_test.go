@@ -4,27 +4,29 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/store/clock"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
-// The lag of every voter follows from majorityTime.latest, so one fast clock must not determine it.
+// The lag of every voter follows from MajorityTime.Latest, so one fast clock must not determine it.
 func TestOneFastClockIsNotTheTimeOfTheMajorityWhileAVoterIsDown(t *testing.T) {
 	t.Parallel()
 	const clockError = 24 * time.Hour
 	cluster := startHistoryCluster(t, new(int64))
 	shard := cluster.getLeaderShard()
 	testutil.WaitUntil(t, "every voter has answered", func() bool {
-		return time.Until(shard.fetchMajorityTime(time.Now().Add(clockError)).latest).Abs() < time.Hour
+		return time.Until(shard.clock.FetchMajorityTime(t.Context(), time.Now().Add(clockError)).Latest).Abs() < time.Hour
 	})
 	cluster.replicas[2].stop()
-	var actual majorityTime
+	var actual clock.MajorityTime
 	testutil.WaitUntil(t, "a majority answers", func() bool {
-		actual = shard.fetchMajorityTime(time.Now().Add(clockError))
-		return !actual.latest.IsZero()
+		actual = shard.clock.FetchMajorityTime(t.Context(), time.Now().Add(clockError))
+		return !actual.Latest.IsZero()
 	})
-	require.WithinDuration(t, time.Now(), actual.latest, time.Hour)
+	require.WithinDuration(t, time.Now(), actual.Latest, time.Hour)
 }
 
 func TestNewProcessTakesTheClockOfASilentVoterFromAPeer(t *testing.T) {
@@ -32,7 +34,7 @@ func TestNewProcessTakesTheClockOfASilentVoterFromAPeer(t *testing.T) {
 	const clockError = 24 * time.Hour
 	cluster := startHistoryCluster(t, new(int64))
 	hasCorrectTime := func(replica *testReplica) bool {
-		return time.Until(replica.shard.fetchMajorityTime(time.Now().Add(clockError)).latest).Abs() < time.Hour
+		return time.Until(replica.shard.clock.FetchMajorityTime(t.Context(), time.Now().Add(clockError)).Latest).Abs() < time.Hour
 	}
 	testutil.WaitUntil(t, "every voter has answered the leader", func() bool { return hasCorrectTime(cluster.replicas[0]) })
 	cluster.replicas[2].stop()
@@ -57,8 +59,8 @@ func TestFastClockAfterARestartOfAllVoters(t *testing.T) {
 	shard := cluster.replicas[0].shard
 	var latest time.Time
 	testutil.WaitUntil(t, "the running voters answer", func() bool {
-		latest = shard.fetchMajorityTime(time.Now().Add(24 * time.Hour)).latest
-		return !latest.IsZero() && (runningCount == 2 || shard.clock.hasAllReadings.Load())
+		latest = shard.clock.FetchMajorityTime(t.Context(), time.Now().Add(24*time.Hour)).Latest
+		return !latest.IsZero() && (runningCount == 2 || shard.clock.HasAllReadings())
 	})
 	require.WithinDuration(t, time.Now(), latest, time.Hour, testutil.KnownIssue)
 }

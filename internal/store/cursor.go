@@ -125,7 +125,7 @@ func (s *Shard) listFinished(ctx context.Context, position int64) (ids []model.T
 	}
 	reader := s.backend.NewReader()
 	defer reader.Close()
-	err = s.readFooter(ctx, reader, pack.ID, position-pack.Position, func(extent catalog.Extent, rows table.Decoded) {
+	err = s.indexer.ReadFooter(ctx, reader, pack.ID, position-pack.Position, func(extent catalog.Extent, rows table.Decoded) {
 		ids, endPosition = rows.ListFinishedTraces(), pack.Position+extent.End
 	})
 	return ids, endPosition, err

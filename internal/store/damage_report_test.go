@@ -124,7 +124,7 @@ func TestPurgeKeepsTheLogReserve(t *testing.T) {
 	const reserveBytes = 80_000
 	cluster, shard, revisions := storeBlobWithReserve(t, reserveBytes)
 	for _, node := range cluster.nodes {
-		node.freeBytes.Store(reserveBytes/logReserveDivisor + 1)
+		node.freeBytes.Store(reserveBytes/2 + 1)
 	}
 	testutil.WaitUntil(t, "all disks are low", func() bool { return shard.node.holders.CountWritable() == 0 })
 	require.NoError(t, shard.Delete(t.Context(), listTraceIDs(revisions[:1])))

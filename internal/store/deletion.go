@@ -24,11 +24,11 @@ func (s *Shard) Delete(ctx context.Context, ids []model.TraceID) error {
 	if count := len(s.getCatalog().Tombstones) + len(ids); count > maxTombstoneCount {
 		return fmt.Errorf("shard %s would have %d deletions within %s, expected at most %d", s.label, count, tombstoneLifetime, maxTombstoneCount)
 	}
-	return s.propose(ctx, catalog.EncodeDelete(ids, s.clock.getTime().UnixMicro()))
+	return s.propose(ctx, catalog.EncodeDelete(ids, s.clock.GetTime().UnixMicro()))
 }
 
 // GetTime returns the time that Delete would give to a tombstone now.
-func (s *Shard) GetTime() time.Time { return s.clock.getTime() }
+func (s *Shard) GetTime() time.Time { return s.clock.GetTime() }
 
 // RepeatDeletions commits those of tombstones that the shard may have lost in a forced recovery. It keeps a trace that was
 // stored after its tombstone had expired. It fails unless this node leads.
@@ -42,7 +42,7 @@ func (s *Shard) RepeatDeletions(ctx context.Context, tombstones []catalog.Tombst
 		locations, err := s.index.FindPages(state, ids)
 		lostIDs = nil
 		for index, pages := range locations {
-			writtenAt := s.clock.getTime().UnixMicro()
+			writtenAt := s.clock.GetTime().UnixMicro()
 			for _, page := range pages {
 				if pack, _ := state.FindPackAt(page.Position); !pack.IsErased(page.Position - pack.Position) {
 					writtenAt = pack.WrittenAtUnixMicro

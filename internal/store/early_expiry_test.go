@@ -35,7 +35,8 @@ func TestExpiryKeepsAPendingTraceWhileTheIndexIsStalled(t *testing.T) {
 		aged.Sealed = append([]catalog.Pack(nil), state.Sealed...)
 		aged.Sealed[0].WrittenAtUnixMicro = time.Now().Add(-test.packAge).UnixMicro()
 		cluster.setPendingTrigger(historyTraceID, model.Trigger{Name: "pending", AcceptedAtUnixMicro: time.Now().Add(-test.triggerAge).UnixMicro()})
-		shard.indexer.failure.Store(&indexFailure{startTime: time.Now().Add(-test.stallAge), cause: checksum.ErrCorrupt})
+		shard.indexer.RecordResult(time.Now(), 0, nil)
+		shard.indexer.RecordResult(time.Now().Add(-test.stallAge), 0, checksum.ErrCorrupt)
 		require.Equal(t, test.expectedPosition, shard.limitExpiry(&aged, aged.EndPosition), name)
 	}
 }
@@ -47,7 +48,7 @@ func TestLeaderWithSlowClockWritesTheTimeOfTheMajorityWhileAVoterIsDown(t *testi
 	shard := cluster.getLeaderShard()
 	cluster.replicas[2].stop()
 	testutil.WaitUntil(t, "the pack has the time of the majority", func() bool {
-		shard.compareClocks(time.Now().Add(-time.Hour)) // The other clocks are an hour ahead of this one.
+		shard.clock.Compare(t.Context(), time.Now().Add(-time.Hour)) // The other clocks are an hour ahead of this one.
 		expected := time.Now().Add(time.Hour - time.Minute)
 		cluster.storeSpan(historyTraceID, "a", "", true)
 		return shard.GetLastWriteTime().After(expected)

@@ -143,7 +143,7 @@ func TestWritesAndReadsAvoidPausedAndFullNodes(t *testing.T) {
 	resume := sync.OnceFunc(paused.pause.Unlock)
 	defer resume()
 	full.freeBytes.Store(0)
-	testutil.WaitUntil(t, "the disk is full", full.node.disk.isExhausted.Load)
+	testutil.WaitUntil(t, "the disk is full", func() bool { return !full.node.disk.HasSpace() })
 	cluster.storeSegments(2, revisions[14:]...)
 	cluster.requireStored(revisions)
 	blobs := cluster.getLeaderShard().getCatalog().ListBlobs()

@@ -68,7 +68,7 @@ func TestLeaderWithSlowClockWritesTheTimeOfTheMajority(t *testing.T) {
 	cluster := startHistoryCluster(t, new(int64))
 	shard := cluster.getLeaderShard()
 	testutil.WaitUntil(t, "the pack has the time of the majority", func() bool {
-		shard.compareClocks(time.Now().Add(-time.Hour)) // The other clocks are an hour ahead of this one.
+		shard.clock.Compare(t.Context(), time.Now().Add(-time.Hour)) // The other clocks are an hour ahead of this one.
 		expected := time.Now().Add(time.Hour - time.Minute)
 		cluster.storeSpan(historyTraceID, "a", "", true)
 		return shard.GetLastWriteTime().After(expected)

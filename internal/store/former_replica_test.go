@@ -27,7 +27,7 @@ func TestSegmentsOnAReplicaOutsideTheGroupAreNotLost(t *testing.T) {
 	}
 	for _, replica := range cluster.replicas {
 		testutil.WaitUntil(t, replica.name+" holds all segments", replica.shard.HoldsAllSegments)
-		testutil.WaitForSuccess(t, replica.shard.checkIndexProgress)
+		testutil.WaitForSuccess(t, replica.shard.indexer.CheckProgress)
 	}
 	cluster.waitForEqualPackFiles()
 	cluster.requireStored(revisions)

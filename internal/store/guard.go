@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dalmora-pay/retrace/internal/system/wait"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
@@ -16,7 +18,7 @@ import (
 // The leader looks a trace up after its trigger is pending, and the trigger stays pending until the last revision. A change
 // first registers here, and then leaves out the pending traces. A Lookup waits for a registered change of its traces.
 type historyGuard struct {
-	released notifier
+	released wait.Notifier
 
 	mutex            sync.Mutex
 	importedIDs      map[model.TraceID]bool // Immutable.
@@ -31,7 +33,7 @@ func (g *historyGuard) setImportedIDs(ids []model.TraceID) {
 	g.mutex.Lock()
 	g.importedIDs = isImported
 	g.mutex.Unlock()
-	g.released.notifyAll()
+	g.released.NotifyAll()
 }
 
 func (g *historyGuard) listImportedIDs() []model.TraceID {
@@ -44,7 +46,7 @@ func (g *historyGuard) setExpiringPosition(position int64) {
 	g.mutex.Lock()
 	g.expiringPosition = position
 	g.mutex.Unlock()
-	g.released.notifyAll()
+	g.released.NotifyAll()
 }
 
 // waitForHistoryChanges returns once no registered change concerns any of ids.
@@ -59,7 +61,7 @@ func (s *Shard) waitForExpiry(ctx context.Context, ids []model.TraceID) error {
 
 func (s *Shard) waitForGuard(ctx context.Context, ids []model.TraceID, waitsForImport bool) (err error) {
 	for guard := &s.historyGuard; ; {
-		released := guard.released.getChannel()
+		released := guard.released.GetChannel()
 		guard.mutex.Lock()
 		isImported, expiringPosition := guard.importedIDs, guard.expiringPosition
 		guard.mutex.Unlock()

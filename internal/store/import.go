@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dalmora-pay/retrace/internal/store/allocation"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -109,9 +111,9 @@ func (s *Shard) commitImport(term uint64, builder *segment.Builder, retainedPack
 	var command []byte
 	err := s.waitInTerm(s.ctx, term, func() bool {
 		if command == nil {
-			command, _ = s.Write(s.ctx, term, importSequence, builder) // A metric counts the failures.
+			command, _ = s.Write(s.ctx, term, allocation.ImportSequence, builder) // A metric counts the failures.
 		}
-		return command != nil && s.allocator.getState(term).importPredecessor.isCommitted(s.getCatalog())
+		return command != nil && s.allocator.GetState(term).ImportPredecessor.IsCommitted(s.getCatalog())
 	})
 	if err == nil {
 		appended := builder.GetEncoded().Commit
@@ -121,8 +123,8 @@ func (s *Shard) commitImport(term uint64, builder *segment.Builder, retainedPack
 	if err != nil {
 		return err
 	}
-	s.allocator.finishImport(term)
-	end := packEnd{builder.GetEncoded().Pack, builder.GetEncoded().GetExtent().End}
+	s.allocator.FinishImport(term)
+	end := allocation.PackEnd{Pack: builder.GetEncoded().Pack, Offset: builder.GetEncoded().GetExtent().End}
 	// In a later term the pack may be sealed without the segment.
-	return s.waitInTerm(s.ctx, term, func() bool { return end.isCommitted(s.getCatalog()) && s.group.GetLeadingTerm() == term })
+	return s.waitInTerm(s.ctx, term, func() bool { return end.IsCommitted(s.getCatalog()) && s.group.GetLeadingTerm() == term })
 }

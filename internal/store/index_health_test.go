@@ -4,6 +4,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/dalmora-pay/retrace/internal/store/indexer"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -49,7 +51,7 @@ func TestLostTableIsRebuiltAlone(t *testing.T) {
 		require.NoError(t, os.Remove(paths[0]))
 		require.NoError(t, os.WriteFile(paths[1], []byte("not a table"), 0o600))
 
-		_, err = shard.Search(WithFailover(t.Context()), model.Query{Limit: len(revisions)})
+		_, err = shard.Search(indexer.WithFailover(t.Context()), model.Query{Limit: len(revisions)})
 		require.ErrorIs(t, err, index.ErrTableDamaged)
 		headers, err := shard.Search(t.Context(), model.Query{Limit: len(revisions)})
 		require.NoError(t, err)

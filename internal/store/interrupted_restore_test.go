@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/store/allocation"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/client"
@@ -156,12 +158,12 @@ func TestPartThatIsRestoredAfterADelayRepeatsNoExportedSpan(t *testing.T) {
 		require.NoError(t, history.AddPartMark(&marked))
 		var builder segment.Builder
 		builder.Add(&marked)
-		_, err := shard.Write(t.Context(), target.term, importSequence, &builder)
+		_, err := shard.Write(t.Context(), target.term, allocation.ImportSequence, &builder)
 		require.NoError(t, err)
 		appended := builder.GetEncoded().Commit
 		appended.WrittenAtUnixMicro = time.Now().Add(-time.Hour).UnixMicro()
 		target.commit(catalog.EncodeAppend(appended))
-		shard.allocator.finishImport(target.term)
+		shard.allocator.FinishImport(target.term)
 		require.NoError(t, shard.sealEarlierWrites(t.Context(), target.term))
 		require.Equal(t, []string{"a"}, target.exportSpans())
 		result, err := shard.Import(t.Context(), []segment.Page{{Revision: second, Earlier: []model.Revision{first}}}, ImportOptions{})

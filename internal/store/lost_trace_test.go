@@ -69,7 +69,7 @@ func TestLossListsTheTracesThatOnlyAFollowerHasIndexed(t *testing.T) {
 		lostBytes, err := leader.shard.AcceptDataLoss(t.Context())
 		return err == nil && lostBytes > 0
 	})
-	testutil.WaitForSuccess(t, leader.shard.checkIndexProgress)
+	testutil.WaitForSuccess(t, leader.shard.indexer.CheckProgress)
 	require.Equal(t, "incomplete [] [store]", cluster.describeHistory(historyTraceID))
 }
 

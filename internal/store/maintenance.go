@@ -20,12 +20,15 @@ func (s *Shard) startMaintenance() {
 	previousState := s.getCatalog()
 	samples := []*catalog.Catalog{previousState, previousState, previousState}
 	s.delayedCatalog.Store(previousState)
-	s.startTask("advance index", s.indexer.demand, s.advanceIndex)
+	s.startTask("advance index", s.indexer.Demand, s.indexer.Advance)
 	s.startTask("limit index memory", nil, s.limitIndexMemory)
 	s.startTask("compact index", nil, s.compactIndex)
 	s.startTask("check local disk", nil, s.checkLocalDisk)
 	s.startTask("check voter disks", nil, s.checkVoterDisks)
-	s.startTask("compare clocks", nil, s.compareClocksIfDue)
+	s.startTask("compare clocks", nil, func() error {
+		s.clock.CompareIfDue(s.ctx)
+		return nil
+	})
 	s.startTask("enforce retention", nil, func() error { return retention.enforce(time.Now()) })
 	s.startTask("merge split histories", nil, s.mergeSplitHistories)
 	s.startTask("log dropped tombstones", nil, s.logDroppedTombstones)
@@ -92,7 +95,7 @@ func (s *Shard) CountDegradedBytes() int64 {
 
 // compactIndex pauses on a full disk, because a merge needs space for a second copy of its runs.
 func (s *Shard) compactIndex() error {
-	if s.capacity.disk.isLow.Load() {
+	if s.capacity.disk.IsLow() {
 		return nil
 	}
 	return s.index.Compact(s.ctx, s.getCatalog().StartPosition)

@@ -5,6 +5,16 @@
 // from its footer. Large span data is kept apart, in package erasure.
 // Retention, repair, scrub and garbage collection run in the background.
 //
+// This package joins the parts, and holds what needs the pages of a trace: lookup, import, purge and backup. The parts are:
+//
+//	catalog                the replicated state
+//	segment, table         the formats
+//	allocation             the order of a leader's segments
+//	replicated, s3         the back ends for packs
+//	erasure, fragment      large span data
+//	index, indexer         a replica's index, and its upkeep
+//	clock, diskspace       the majority's time, and the disk's reserves
+//
 // Nothing is deleted unless the applied catalog rules out its use in every later state, so the store is safe while
 // Raft replays its log after a restart.
 package store
@@ -20,6 +30,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/store/diskspace"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
@@ -87,7 +99,7 @@ type Node struct {
 	// Start sets these.
 	coordinator Coordinator
 	holders     *erasure.Cluster
-	disk        diskState
+	disk        *diskspace.Monitor
 	// locationPath is the file with the result of Config.FormatLocation once recordLocation has confirmed it.
 	locationPath string
 
@@ -128,18 +140,16 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 // Start opens the fragment files in directory, and starts the work that the shards share. It must precede OpenShard.
 func (node *Node) Start(directory string, coordinator Coordinator) {
 	node.coordinator, node.locationPath = coordinator, filepath.Join(filepath.Dir(directory), "bucket-location")
+	node.disk = node.newDiskMonitor(filepath.Dir(directory))
 	node.holders = erasure.NewCluster(erasure.ClusterOptions{
-		LocalName: node.name, Network: node.network, IsDiskLow: node.disk.isLow.Load, Logger: node.logger,
+		LocalName: node.name, Network: node.network, IsDiskLow: node.disk.IsLow, Logger: node.logger,
 		GetTopology: coordinator.GetStorageTopology, MinParity: node.config.Parity, MinSlowDelay: node.minSlowDelay, MemoryLimitBytes: node.config.MemoryLimitBytes,
 		FullBlobBytes: min(defaultPackBytes, node.config.getMaxBlobBytes()),
 		Disk: &fragment.Disk{
-			Directory: directory, ScrubReader: node.scrubReader, HasSpace: node.disk.hasSpace, Logger: node.logger, CorruptBytes: node.metrics.corruptBytes,
-			ReserveSpace: func(byteCount int64) (func(), error) {
-				return node.reserveFileSpace(filepath.Dir(directory), byteCount)
-			},
+			Directory: directory, ScrubReader: node.scrubReader, HasSpace: node.disk.HasSpace, Logger: node.logger, CorruptBytes: node.metrics.corruptBytes,
+			ReserveSpace: node.disk.ReserveFile,
 		},
 	})
-	checkDisk := func() error { return node.measureFreeSpace(filepath.Dir(directory), &node.disk) }
 	pollHolders := func() error {
 		node.holders.Poll(node.ctx)
 		node.metrics.writableNodes.Set(float64(node.holders.CountWritable()))
@@ -155,8 +165,8 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 		node.startPeriodicTask("record bucket location", node.maintenanceInterval, nil, node.recordLocation)
 		return
 	}
-	_, _ = checkDisk(), pollHolders() // The periodic task logs a failure.
-	node.startPeriodicTask("check fragment disk", node.maintenanceInterval, nil, checkDisk)
+	_, _ = node.disk.Refresh(), pollHolders() // The periodic task logs a failure.
+	node.startPeriodicTask("check fragment disk", node.maintenanceInterval, nil, node.disk.Refresh)
 	node.startPeriodicTask("poll fragment holders", node.maintenanceInterval, nil, pollHolders)
 	handler := node.holders.NewHandler()
 	node.mux.Handle(fragment.PathPrefix, transport.RequireRole(transport.RoleCoordinator,

@@ -27,7 +27,7 @@ func TestPurgeRemovesWhatExpiredTracesHaveLeft(t *testing.T) {
 			kept := []model.Revision{first[1], generator.generateNextRevision(first[1].Header)}
 			cluster.storeSegments(1, expired[0])
 			expiredPosition := shard.getCatalog().EndPosition
-			shard.allocator.closePack(cluster.term, shard.getCatalog().Open) // The blob continues in the next pack.
+			shard.allocator.ClosePack(cluster.term, shard.getCatalog().Open) // The blob continues in the next pack.
 			cluster.storeSegments(2, kept[0], expired[1], kept[1])
 			cluster.commit(catalog.EncodeExpire(expiredPosition))
 
@@ -83,7 +83,7 @@ func TestScheduledPurgeErasesTheExpiredOriginalOfADeletedCopy(t *testing.T) {
 	deleted, kept := first[:1], first[1:]
 	cluster.storeSegments(1, deleted...)
 	expiredPosition := shard.getCatalog().EndPosition
-	shard.allocator.closePack(cluster.term, shard.getCatalog().Open) // The blob continues in the next pack.
+	shard.allocator.ClosePack(cluster.term, shard.getCatalog().Open) // The blob continues in the next pack.
 	cluster.addPendingTrigger(deleted)
 	cluster.storeSegments(1, kept...)
 	require.NoError(t, shard.sealEarlierWrites(t.Context(), cluster.term))

@@ -34,8 +34,8 @@ const (
 // purger is the state of the removal of deleted traces from the disks.
 type purger struct {
 	mutex sync.Mutex // Serializes purges.
-	// packRewriteCount and tableRewriteCount are the Catalog.RewriteCount up to which this replica's files are erased.
-	packRewriteCount, tableRewriteCount atomic.Int64
+	// packRewriteCount is the Catalog.RewriteCount up to which this replica's packs are erased.
+	packRewriteCount atomic.Int64
 	// getSpanIndexRewriteCount gives the same for the span index. It is nil if there is none.
 	getSpanIndexRewriteCount atomic.Pointer[func() int64]
 	// startedAtUnixMicro is the start of this replica's last successful purge.
@@ -56,7 +56,7 @@ type deletedPage struct {
 func (s *Shard) Purge(ctx context.Context) (silentNodes []string, err error) {
 	s.purger.mutex.Lock()
 	defer s.purger.mutex.Unlock()
-	startTime, term, tombstones := s.clock.getTime(), s.group.GetLeadingTerm(), s.getCatalog().Tombstones
+	startTime, term, tombstones := s.clock.GetTime(), s.group.GetLeadingTerm(), s.getCatalog().Tombstones
 	if len(tombstones) > 0 {
 		if err = s.sealEarlierWrites(ctx, term); err == nil {
 			err = errors.Join(s.eraseTraces(ctx, tombstones), s.eraseUnindexedSegments(ctx, tombstones), s.eraseStripesOfLostSegments(ctx))
@@ -85,14 +85,14 @@ func (s *Shard) Purge(ctx context.Context) (silentNodes []string, err error) {
 // discard the traces that are deleted now.
 func (s *Shard) sealEarlierWrites(ctx context.Context, term uint64) error {
 	s.importMutex.Lock()
-	allocated := s.allocator.getState(term)
+	allocated := s.allocator.GetState(term)
 	s.importMutex.Unlock()
-	startedSequence := allocated.startedSequence
+	startedSequence := allocated.StartedSequence
 	err := s.waitInTerm(ctx, term, func() bool {
-		if allocated.lastSequence < startedSequence {
-			allocated = s.allocator.getState(term)
+		if allocated.LastSequence < startedSequence {
+			allocated = s.allocator.GetState(term)
 		}
-		return allocated.lastSequence >= startedSequence && allocated.end.isCommitted(s.getCatalog())
+		return allocated.LastSequence >= startedSequence && allocated.End.IsCommitted(s.getCatalog())
 	})
 	if err != nil {
 		return err
@@ -299,7 +299,7 @@ func (s *Shard) findEmptySegments(ctx context.Context, reader segment.PackReader
 			_, isErased := erased.Find(offset + int64(row.PageOffset))
 			return !isErased
 		}
-		_ = s.readFooter(ctx, reader, id, offset, func(extent catalog.Extent, footer table.Decoded) { // An unreadable segment stays.
+		_ = s.indexer.ReadFooter(ctx, reader, id, offset, func(extent catalog.Extent, footer table.Decoded) { // An unreadable segment stays.
 			if !slices.ContainsFunc(footer.ListRows(), isRetained) {
 				segments = append(segments, extent)
 			}
@@ -309,7 +309,7 @@ func (s *Shard) findEmptySegments(ctx context.Context, reader segment.PackReader
 }
 
 func (s *Shard) serveRewriteCount(context.Context, struct{}) (int64, error) {
-	return min(s.purger.packRewriteCount.Load(), s.purger.tableRewriteCount.Load(), s.getSpanIndexRewriteCount()), nil
+	return min(s.purger.packRewriteCount.Load(), s.indexer.GetRewriteCount(), s.getSpanIndexRewriteCount()), nil
 }
 
 // waitForErasure waits until each replica that answers has applied the erasures of the catalog to its files.
@@ -356,7 +356,7 @@ func (s *Shard) purgeIfDue(localTime time.Time) error {
 	if !s.IsLeading() {
 		return nil
 	}
-	return s.purgeIfDueAt(localTime.Add(time.Duration(s.clock.lag.Load())), s.fetchMajorityTime(localTime).earliest)
+	return s.purgeIfDueAt(localTime.Add(s.clock.GetLag()), s.clock.FetchMajorityTime(s.ctx, localTime).Earliest)
 }
 
 // purgeIfDueAt drops tombstones by majorityTime, because that is irreversible. A zero majorityTime drops none.

@@ -34,5 +34,5 @@ func (s *Shard) CheckReadable() error {
 	if packs, isReplicated := s.backend.(*replicated.Backend); isReplicated && packs.IsRefilling() {
 		return fmt.Errorf("the replica of shard %s is fetching packs from its peers", s.label)
 	}
-	return s.CheckIndexLag()
+	return s.indexer.CheckLag()
 }

@@ -39,7 +39,7 @@ func (m *historyMerger) appendRevisions(ctx context.Context, trace *tracePages, 
 		m.builder.Add(&added[index])
 	}
 	pack, _ := m.state.FindPackAt(trace.firstPosition)
-	cutoff := m.shard.clock.getTime().Add(-m.shard.node.config.getExpiryMargin()).UnixMicro()
+	cutoff := m.shard.clock.GetTime().Add(-m.shard.node.config.getExpiryMargin()).UnixMicro()
 	switch {
 	case len(added) == 0 || len(trace.pages) == 0 || pack.WrittenAtUnixMicro >= cutoff:
 	case m.shard.copyEarlierRevisions(ctx, &m.builder, firstIndex, &added[0], trace.getReplacingPosition(), &m.carryBudget):

@@ -149,7 +149,7 @@ func TestLowDiskRefusesTriggersBeforeSegments(t *testing.T) {
 	}
 	for _, replica := range cluster.replicas[1:] {
 		replica.freeBytes.Store(900)
-		testutil.WaitUntil(t, "the replica takes no segments", replica.shard.capacity.disk.isExhausted.Load)
+		testutil.WaitUntil(t, "the replica takes no segments", func() bool { return !replica.shard.capacity.disk.HasSpace() })
 	}
 	if _, err := cluster.write(revisions[3]); err == nil {
 		t.Fatal("a write used the space that is reserved for the Raft log")

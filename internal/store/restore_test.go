@@ -122,7 +122,7 @@ func TestRestoreAfterLossOfFirstRevision(t *testing.T) {
 	require.Equal(t, "incomplete [b] [store]", cluster.describeHistory(historyTraceID))
 	require.Equal(t, "incomplete [] [store]", cluster.describeHistory(otherID))
 	testutil.WaitUntil(t, "the index has no row of the erased segments", func() bool {
-		return shard.purger.tableRewriteCount.Load() == shard.getCatalog().RewriteCount
+		return shard.indexer.GetRewriteCount() == shard.getCatalog().RewriteCount
 	})
 	require.Equal(t, []model.TraceID{historyTraceID}, searchLostTraces())
 	cluster.restoreBackup(directory)

@@ -29,7 +29,7 @@ func (r *retentionEnforcer) enforce(now time.Time) error {
 	startPosition, size := planExpiry(state, config, now)
 	if isLeading && startPosition > state.StartPosition {
 		// Deletion is irreversible, so this node's clock alone does not decide it.
-		startPosition, size = planExpiry(state, config, s.fetchMajorityTime(now).earliest)
+		startPosition, size = planExpiry(state, config, s.clock.FetchMajorityTime(s.ctx, now).Earliest)
 	}
 	overSizeCap := config.exceedsSizeCap(size)
 	if !isLeading || startPosition <= state.StartPosition {
@@ -145,13 +145,11 @@ func (s *Shard) findExportPosition(ctx context.Context, state *catalog.Catalog, 
 
 // sealPack directs later writes to a new pack and a new blob. It seals the open pack unless a write to it is in flight.
 func (s *Shard) sealPack(ctx context.Context, term uint64, open catalog.Pack) error {
-	if s.blobs.StartNewBlob(); !s.allocator.closePack(term, open) {
+	if s.blobs.StartNewBlob(); !s.allocator.ClosePack(term, open) {
 		return nil
 	}
 	return s.propose(ctx, catalog.EncodeSeal(open.ID))
 }
-
-func serveTime(context.Context, struct{}) (time.Time, error) { return time.Now(), nil }
 
 func (config *Config) exceedsSizeCap(size int64) bool {
 	return config.MaxShardBytes > 0 && size > config.MaxShardBytes

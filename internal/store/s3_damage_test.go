@@ -105,7 +105,7 @@ func TestS3Damage(t *testing.T) {
 				return err == nil && isLost == (lostBytes > 0)
 			})
 			require.NoError(t, shard.Delete(t.Context(), listTraceIDs(revisions[:1])))
-			testutil.WaitForSuccess(t, shard.checkIndexProgress)
+			testutil.WaitForSuccess(t, shard.indexer.CheckProgress)
 			_, err := shard.Purge(t.Context())
 			require.NoError(t, err)
 			for _, key := range cluster.listKeys() {

@@ -32,7 +32,7 @@ type SearchPage struct {
 func (s *Shard) GetCatalog() *catalog.Catalog { return s.getCatalog() }
 
 // IsDiskLow reports whether the free space of this replica's disk is below --min-free-disk.
-func (s *Shard) IsDiskLow() bool { return s.capacity.disk.isLow.Load() }
+func (s *Shard) IsDiskLow() bool { return s.capacity.disk.IsLow() }
 
 // SetSpanIndex makes a purge wait until getRewriteCount returns the catalog's RewriteCount.
 func (s *Shard) SetSpanIndex(getRewriteCount func() int64) {

@@ -13,6 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/store/allocation"
+	"github.com/dalmora-pay/retrace/internal/store/clock"
+	"github.com/dalmora-pay/retrace/internal/store/indexer"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
@@ -75,8 +79,8 @@ type Shard struct {
 	mux         *http.ServeMux
 	backend     backend
 	index       *index.Index
-	indexer     indexer
-	allocator   allocator
+	indexer     *indexer.Indexer
+	allocator   *allocation.Allocator
 	capacity    capacity
 	blobs       *erasure.Shard
 	purger      purger
@@ -85,7 +89,7 @@ type Shard struct {
 
 	historyGuard   historyGuard
 	historyChecker historyChecker
-	clock          retentionClock
+	clock          *clock.Clock
 
 	catalogMutex sync.Mutex
 	catalog      catalog.Catalog
@@ -105,9 +109,9 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 	s.logID = xxhash.Sum64String(clusterID + "/" + s.label)
 	s.peers = &peer.Client{LocalName: node.name, Network: node.network, PathPrefix: pathPrefix + s.formatLogID(), GetReplicas: group.GetReplicas}
 	s.peers.ListRunningNodes = node.holders.ListRunningNodes
-	s.allocator.logID, s.allocator.packBytes = s.logID, node.packBytes
+	s.allocator = allocation.NewAllocator(s.logID, node.packBytes)
+	s.capacity.disk = node.newDiskMonitor(directory)
 	s.purger.demand = wait.NewSignal()
-	s.indexer.demand = wait.NewSignal()
 	var err error
 	if s.index, err = index.Open(filepath.Join(directory, "index"), s.logger); err != nil {
 		return nil, fmt.Errorf("open store of shard %d: %w", shard, err)
@@ -116,14 +120,15 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 		s.index.Close()
 		return nil, fmt.Errorf("open store of shard %d: %w", shard, err)
 	}
-	s.mux.HandleFunc("GET /tables/{pack}", s.serveTable)
+	s.indexer = indexer.New(s.ctx, indexer.Options{
+		Shard: shard, LogID: s.logID, Index: s.index, Peers: s.peers, GetCatalog: s.getCatalog, NewReader: func() segment.PackReader { return s.backend.NewReader() },
+	}, s.mux)
 	s.mux.Handle("POST /disk-low", peerrpc.NewHandler(s.serveDiskLow))
 	s.loadCheckedPack()
 	s.mux.Handle("POST /checked-pack", peerrpc.NewHandler(s.serveCheckedPack))
 	s.mux.Handle("POST /lost-traces", peerrpc.NewHandler(s.serveLostTraces))
 	s.mux.Handle("POST /suspect-segments", peerrpc.NewHandler(s.serveSuspectSegments))
-	s.mux.Handle("POST /time", peerrpc.NewHandler(serveTime))
-	s.mux.Handle("POST /clock-readings", peerrpc.NewHandler(s.serveClockReadings))
+	s.clock = clock.New(s.peers, s.mux)
 	s.mux.Handle("POST /rewrite-count", peerrpc.NewHandler(s.serveRewriteCount))
 	s.blobs = s.openBlobs()
 	s.startMaintenance()
@@ -157,7 +162,7 @@ func (s *Shard) openBackend() (backend, error) {
 	}
 	return replicated.Open(replicated.Options{
 		Directory: filepath.Join(s.directory, "packs"), LogID: s.logID, Peers: s.peers, Logger: s.logger,
-		HasSpace: s.capacity.disk.hasSpace, MaxBufferBytes: s.node.config.MemoryLimitBytes / repairBufferDivisor,
+		HasSpace: s.capacity.disk.HasSpace, MaxBufferBytes: s.node.config.MemoryLimitBytes / repairBufferDivisor,
 		ScrubInterval: s.node.config.ScrubInterval, ScrubReader: s.node.scrubReader,
 		RepairedBytes: s.node.metrics.repairedBytes, CorruptBytes: s.node.metrics.corruptBytes,
 	}, s.mux)

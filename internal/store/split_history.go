@@ -233,7 +233,7 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 	if isSplit, err := traces[0].isSplit(); !isSplit || err != nil {
 		return err
 	}
-	if s.capacity.disk.isLow.Load() {
+	if s.capacity.disk.IsLow() {
 		return errors.New("free disk space is below --min-free-disk")
 	}
 	s.importMutex.Lock()

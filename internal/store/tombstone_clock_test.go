@@ -26,7 +26,7 @@ func TestLeaderWithSlowClockDatesADeletionByTheMajority(t *testing.T) {
 	shard := startHistoryCluster(t, new(int64)).getLeaderShard()
 	var id model.TraceID
 	testutil.WaitUntil(t, "a tombstone has the time of the majority", func() bool {
-		shard.compareClocks(time.Now().Add(-time.Hour)) // The other clocks are an hour ahead of this one.
+		shard.clock.Compare(t.Context(), time.Now().Add(-time.Hour)) // The other clocks are an hour ahead of this one.
 		expected := time.Now().Add(time.Hour - time.Minute).UnixMicro()
 		id[0]++
 		require.NoError(t, shard.Delete(t.Context(), []model.TraceID{id}))

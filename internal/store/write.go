@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/store/allocation"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -24,7 +26,7 @@ const minStripeBytes = 12 << 10
 func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segment.Builder) (_ []byte, err error) {
 	startTime := time.Now()
 	timer := phaseTimer{startTime}
-	s.allocator.startSequence(term, sequence)
+	s.allocator.StartSequence(term, sequence)
 	budget := carryBudget{term: term, sequence: sequence}
 	defer budget.releasePermit()
 	encoded := builder.GetEncoded()
@@ -33,7 +35,7 @@ func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segme
 		timer.endPhase(s.node.metrics.encodeSeconds)
 	}
 	if err == nil {
-		err = s.allocator.assignLocation(ctx, term, sequence, encoded)
+		err = s.allocator.AssignLocation(ctx, term, sequence, encoded)
 		timer.endPhase(s.node.metrics.orderSeconds)
 	}
 	if err == nil {
@@ -51,7 +53,7 @@ func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segme
 	s.node.metrics.writtenBytes.Add(float64(encoded.Length + encoded.Commit.GetStripeBytes()))
 	s.node.metrics.stripeBytes.Add(float64(encoded.Commit.GetStripeBytes()))
 	s.node.metrics.writeSeconds.Observe(time.Since(startTime).Seconds())
-	encoded.Commit.Pack, encoded.Commit.Extent, encoded.Commit.WrittenAtUnixMicro = encoded.Pack, encoded.GetExtent(), s.clock.getTime().UnixMicro()
+	encoded.Commit.Pack, encoded.Commit.Extent, encoded.Commit.WrittenAtUnixMicro = encoded.Pack, encoded.GetExtent(), s.clock.GetTime().UnixMicro()
 	return catalog.EncodeAppend(encoded.Commit), nil
 }
 
@@ -61,7 +63,7 @@ func (s *Shard) encodeSegment(
 ) (_ *segment.Segment, err error) {
 	s.discardDeletedTraces(builder)
 	var retainedPack catalog.PackID
-	if sequence != importSequence {
+	if sequence != allocation.ImportSequence {
 		markInheritedLosses(builder)
 		if retainedPack, err = s.carryEarlierRevisions(ctx, builder, budget); err != nil {
 			return nil, err

@@ -1,16 +1,16 @@
-package store
+package wait
 
 import "sync"
 
-// notifier is a condition variable that works in a select statement. A waiter gets the channel, tests its condition
+// Notifier is a condition variable that works in a select statement. A waiter gets the channel, tests its condition
 // and then receives. The zero value is ready for use.
-type notifier struct {
+type Notifier struct {
 	mutex   sync.Mutex
 	channel chan struct{}
 }
 
-// getChannel returns a channel that the next notifyAll closes.
-func (n *notifier) getChannel() <-chan struct{} {
+// GetChannel returns a channel that the next NotifyAll closes.
+func (n *Notifier) GetChannel() <-chan struct{} {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.channel == nil {
@@ -19,7 +19,7 @@ func (n *notifier) getChannel() <-chan struct{} {
 	return n.channel
 }
 
-func (n *notifier) notifyAll() {
+func (n *Notifier) NotifyAll() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.channel != nil {
