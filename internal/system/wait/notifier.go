@@ -19,6 +19,7 @@ func (n *Notifier) GetChannel() <-chan struct{} {
 	return n.channel
 }
 
+// NotifyAll wakes every waiter.
 func (n *Notifier) NotifyAll() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
