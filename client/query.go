@@ -19,8 +19,11 @@ type SpanQuery struct {
 
 // Sample says how many traces a result is based on.
 type Sample struct {
-	// IsSampled says that the traces that were read are a uniform sample of the candidates. Otherwise the result is exact.
-	IsSampled  bool `json:"sampled"`
+	// IsSampled says that the traces that were read are a uniform sample of the candidates.
+	IsSampled bool `json:"sampled"`
+	// IsWeighted says that some traces count several times, for the requests that a rate-limited rule skipped. Estimate.Error does not
+	// include that uncertainty. The result is exact if neither field is set.
+	IsWeighted bool `json:"weighted,omitempty"`
 	TracesRead int  `json:"traces_read"`
 	// CandidateTraces is the count of the traces that the index could not rule out. It is an estimate if IsSampled is set.
 	CandidateTraces int `json:"candidate_traces"`

@@ -58,7 +58,7 @@ type Aggregate struct {
 	IsOverflowed bool
 	// ReadCount of about CandidateCount traces were read. They are equal unless IsSampled.
 	ReadCount, CandidateCount int
-	IsSampled                 bool
+	IsSampled, IsWeighted     bool // See client.Sample.
 }
 
 // traceCounter adds the spans of a trace to a table.
@@ -106,6 +106,8 @@ func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRe
 	defer release()
 	s := &scan{engine: e, shard: shard, plan: p, visitsAll: request.Kind == aggregateBaseline}
 	s.visit = func(trace *scannedTrace) error {
+		cells.weight = float64(trace.getWeight())
+		result.IsWeighted = result.IsWeighted || cells.weight > 1
 		defer cells.finishTrace()
 		return countTrace(trace)
 	}
@@ -249,6 +251,7 @@ func aggregateShards(ctx context.Context, cluster Cluster, request AggregateRequ
 func (m *mergedCells) addAggregate(result Aggregate) error {
 	m.isOverflowed = m.isOverflowed || result.IsOverflowed
 	m.sample.IsSampled = m.sample.IsSampled || result.IsSampled
+	m.sample.IsWeighted = m.sample.IsWeighted || result.IsWeighted
 	m.sample.TracesRead += result.ReadCount
 	m.sample.CandidateTraces += result.CandidateCount
 	for _, cell := range result.Cells {

@@ -130,6 +130,22 @@ func TestMetricsFunctions(t *testing.T) {
 	}
 }
 
+func TestTraceCountsWithItsLowestWeight(t *testing.T) {
+	cluster := querytest.NewCluster(t, 1, 1<<20)
+	for index, weights := range [][]uint32{{0}, {50, 0}, {30, 8}} { // The traces last 1, 2 and 3 s.
+		trace := newTestTrace(index+1, baseTime)
+		span := trace.createSpan(otlptest.NewSource("web"), "h", 1, 0, createMessage("get", baseTime, time.Duration(index+1)*time.Second, false))
+		for _, trace.weight = range weights {
+			cluster.Shards[0].AddRevision(trace.createRevision(fmt.Sprint("rule-", trace.weight), span))
+		}
+	}
+	for text, expected := range map[string]float64{"count_over_time()": 10, "avg_over_time(duration)": 2.7, "quantile_over_time(duration, .4)": 3} {
+		metrics := computeMetrics(t, cluster, "{} | "+text, noTimeout)
+		assert.InEpsilon(t, expected, metrics.Series[0].Total.Value, 0.01, text)
+		assert.True(t, metrics.Sample.IsWeighted)
+	}
+}
+
 // TestSampleErrorCoversTheExactValue expects about 95 of 100 confidence intervals to hold. A timeout of 0 reads a few dozen traces of a shard.
 func TestSampleErrorCoversTheExactValue(t *testing.T) {
 	texts := []string{

@@ -31,6 +31,7 @@ const noTimeout = time.Hour
 type testTrace struct {
 	header   model.TraceHeader
 	triggers []model.Trigger
+	weight   uint32 // Of the next trigger.
 	spans    []*traceql.Span
 	shared   traceql.Trace
 }
@@ -54,7 +55,7 @@ func (trace *testTrace) createRevision(trigger string, spans ...*traceql.Span) m
 	header := &trace.header
 	header.Revision++
 	header.Terms = model.AppendTerm(slices.Clone(header.Terms), model.TermTrigger, trigger)
-	trace.triggers = model.MergeTrigger(trace.triggers, model.Trigger{Name: trigger, Host: "h", AcceptedAtUnixMicro: header.AcceptedAtUnixMicro})
+	trace.triggers = model.MergeTrigger(trace.triggers, model.Trigger{Name: trigger, Host: "h", Weight: trace.weight, AcceptedAtUnixMicro: header.AcceptedAtUnixMicro})
 	description := manifest.Manifest{Status: model.StatusComplete, Evidence: manifest.EvidenceExact, StoredAtUnixMicro: header.AcceptedAtUnixMicro, Triggers: trace.triggers}
 	var data []model.HostData
 	var encoder block.Encoder

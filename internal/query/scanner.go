@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -191,6 +192,14 @@ func (s *traceScanner) selectSpans(trace *scannedTrace) ([]int, error) {
 		}
 	}
 	return slices.DeleteFunc(s.evaluators[0].SelectSpans(), func(index int) bool { return !s.isInRange[index] }), nil
+}
+
+// getWeight returns the count of requests for which the trace stands. A trigger with a lower weight would have stored it anyway.
+func (t *scannedTrace) getWeight() uint32 {
+	if len(t.described.Triggers) == 0 {
+		return 1
+	}
+	return max(slices.MinFunc(t.described.Triggers, func(a, b client.Trigger) int { return cmp.Compare(a.Weight, b.Weight) }).Weight, 1)
 }
 
 // getStart returns the time of a span in Unix microseconds.

@@ -61,6 +61,8 @@ type table struct {
 	hasQuantiles bool
 	cells        map[string]*Cell
 	touched      []*Cell // By the current trace.
+	// weight is the count of requests for which the current trace stands.
+	weight       float64
 	spanNumber   int
 	isOverflowed bool
 }
@@ -106,12 +108,12 @@ func (t *table) addSpan(key []byte, value float64) {
 		cell.TraceCount++
 		t.touched = append(t.touched, cell)
 	}
-	cell.traceSpans++
-	cell.traceSum += value
+	cell.traceSpans += t.weight
+	cell.traceSum += t.weight * value
 	cell.Min = min(cell.Min, value)
 	cell.Max = max(cell.Max, value)
 	if cell.sketch != nil {
-		_ = cell.sketch.Add(value) // It fails only beyond maxMetricValue.
+		_ = cell.sketch.AddWithCount(value, t.weight) // It fails only beyond maxMetricValue.
 	}
 }
 

@@ -158,7 +158,9 @@ func skipLocationsFrom(locations []index.Location, position int64) []index.Locat
 // ReadSearchedTraces is Lookup for a prefix of ids, at least one, without the pages from endPosition on. A large trace has
 // model.HostData.LoadBlocks, which uses ctx. The last revision has the sort key of the trace's last row, as a result of Search does.
 func (s *Shard) ReadSearchedTraces(ctx context.Context, ids []model.TraceID, endPosition int64, withData bool) (revisions [][]model.Revision, err error) {
+	var snapshotEnd int64
 	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
+		snapshotEnd = min(endPosition, state.EndPosition)
 		locations, err := s.index.FindPages(state, ids)
 		if err != nil {
 			return err
@@ -180,12 +182,31 @@ func (s *Shard) ReadSearchedTraces(ctx context.Context, ids []model.TraceID, end
 		return err
 	})
 	if err == nil {
-		err = s.judgeTraces(ctx, endPosition, revisions)
+		err = s.judgeSearchedTraces(ctx, snapshotEnd, revisions)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %d traces of shard %s: %w", len(ids), s.label, err)
 	}
 	return revisions, nil
+}
+
+// judgeSearchedTraces is judgeTraces, but a later revision supplies only the status and the gap. The conditions and the sort key of a
+// search concern the snapshot, whose spans it reads.
+func (s *Shard) judgeSearchedTraces(ctx context.Context, snapshotEnd int64, traces [][]model.Revision) error {
+	snapshots := slices.Clone(traces)
+	if err := s.judgeTraces(ctx, snapshotEnd, traces); err != nil {
+		return err
+	}
+	for rank, revisions := range traces {
+		if count := len(snapshots[rank]); count < len(revisions) {
+			judged, snapshot := &revisions[count].Header, &revisions[count-1].Header
+			judged.AcceptedAtUnixMicro = snapshot.AcceptedAtUnixMicro
+			judged.StartUnixNano = snapshot.StartUnixNano
+			judged.EndUnixNano = snapshot.EndUnixNano
+			judged.Terms = snapshot.Terms
+		}
+	}
+	return nil
 }
 
 // countFittingTraces returns the length of the prefix of traces, at least one, whose pages fit in SearchReadBytes.

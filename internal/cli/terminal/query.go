@@ -41,10 +41,14 @@ func describeRange(from, to time.Time) string {
 }
 
 func describeSample(sample client.Sample) string {
-	if !sample.IsSampled {
-		return fmt.Sprintf("All %d candidate traces were read.", sample.TracesRead)
+	text := fmt.Sprintf("All %d candidate traces were read.", sample.TracesRead)
+	if sample.IsSampled {
+		text = fmt.Sprintf("Estimated from a uniform sample of %d of about %d candidate traces; a longer --read-time reads more.", sample.TracesRead, sample.CandidateTraces)
 	}
-	return fmt.Sprintf("Estimated from a uniform sample of %d of about %d candidate traces; a longer --read-time reads more.", sample.TracesRead, sample.CandidateTraces)
+	if sample.IsWeighted {
+		text += " Some also count for the requests that a rule's max_per_second skipped."
+	}
+	return text
 }
 
 func formatLabels(labels map[string]string) string {
