@@ -77,8 +77,8 @@ func (s *Shard) ReadPages(ctx context.Context, pack catalog.Pack, rows []table.R
 				pages[rank] = SearchPage{Revisions: append(page.Earlier, page.Revision), HasLostData: len(trace.payloadLosses) > 0}
 			}
 		}
-		reader.withData = false
-		return s.setPredecessors(ctx, &reader, pack, rows[:len(pages)], pages)
+		headers := traceReader{packs: reader.packs, state: state} // It would overwrite the buffer of reader, which the last page aliases.
+		return s.setPredecessors(ctx, &headers, pack, rows[:len(pages)], pages)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read pages of pack %s of shard %s: %w", pack.ID, s.label, err)
