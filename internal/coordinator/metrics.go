@@ -22,6 +22,8 @@ func (n *Node) registerFleetMetrics(factory promauto.Factory) {
 		}
 		return 0
 	})
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "retrace_coordinator_broadcast_bytes_total", Help: "Bytes of the trigger feed, summed over agents."},
+		func() float64 { return float64(n.hub.CountFeedBytes()) })
 	addGauge("retrace_cluster_version", "The version that every coordinator supports.",
 		func() float64 { return float64(n.cluster.GetClusterVersion()) })
 }

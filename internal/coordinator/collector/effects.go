@@ -32,13 +32,11 @@ func (l *eventLoop) SendRelease(view *feed.Host, release *model.Release) {
 func (l *eventLoop) SendFeed(section *model.Feed) {
 	l.outbox.sendAll()
 	l.options.Hub.SendFeed(section)
-	l.options.Metrics.feedBytes.Add(float64(len(section.Keys) * len(l.fleet.byKey)))
 	l.options.Metrics.feedKeys.Add(float64(section.Keys.Len()))
 }
 
 func (l *eventLoop) SendReplay(view *feed.Host, section *model.Feed) {
-	l.fleet.getHost(view).session.Send(wire.Paced, wire.AppendFeed(nil, section))
-	l.options.Metrics.feedBytes.Add(float64(len(section.Keys)))
+	l.fleet.getHost(view).session.SendReplay(section)
 	l.options.Metrics.replays.Inc()
 }
 

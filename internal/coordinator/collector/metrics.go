@@ -36,11 +36,11 @@ type Metrics struct {
 	// nameCount is the size of byName.
 	nameCount atomic.Int64
 
-	unstoredAnswers, reopened, pinRequests, storedBytes, feedKeys, feedBytes, replays, confirmedLoss prometheus.Counter
-	refusalCauses                                                                                    *prometheus.CounterVec
-	revisions                                                                                        [model.StatusIncomplete + 1]prometheus.Counter
-	finished                                                                                         [model.StatusIncomplete + 1][model.GapConfirmed + 1]prometheus.Counter
-	load, activeTraces, parkedTraces, backlogBytes, hostLag                                          *prometheus.GaugeVec
+	unstoredAnswers, reopened, pinRequests, storedBytes, feedKeys, replays, confirmedLoss prometheus.Counter
+	refusalCauses                                                                         *prometheus.CounterVec
+	revisions                                                                             [model.StatusIncomplete + 1]prometheus.Counter
+	finished                                                                              [model.StatusIncomplete + 1][model.GapConfirmed + 1]prometheus.Counter
+	load, activeTraces, parkedTraces, backlogBytes, hostLag                               *prometheus.GaugeVec
 }
 
 // NewMetrics registers the metrics of docs/monitoring.md.
@@ -60,7 +60,6 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		pinRequests:     newCounter("pin_requests_total", "Pin and fetch requests sent to agents."),
 		storedBytes:     newCounter("stored_bytes_total", "Bytes of committed segments, before replication."),
 		feedKeys:        newCounter("broadcast_fingerprints_total", "Triggers sent in the feed."),
-		feedBytes:       newCounter("broadcast_bytes_total", "Bytes of the trigger feed, summed over agents."),
 		replays:         newCounter("feed_replays_total", "Batches of the trigger feed that were repeated for one agent."),
 		confirmedLoss:   newCounter("confirmed_loss_total", "Revisions in which a record proves the loss of spans."),
 		parkedTraces:    newShardGauge("parked_traces", "Stored traces that a led shard keeps in memory for their late spans."),

@@ -34,6 +34,7 @@ type Hub struct {
 	goroutines sync.WaitGroup
 
 	fleetVersion     atomic.Uint64
+	feedBytes        atomic.Uint64
 	lastStreamID     atomic.Uint64
 	linksChanged     wait.Signal
 	schedulingDelay  atomic.Int64

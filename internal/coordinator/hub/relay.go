@@ -59,6 +59,16 @@ func (h *Hub) SendFeed(section *model.Feed) {
 	h.relay.addSection(nil, section)
 }
 
+// SendReplay sends a section to the session's agent alone.
+func (s *Session) SendReplay(section *model.Feed) {
+	message := wire.AppendFeed(nil, section)
+	s.hub.feedBytes.Add(uint64(len(message)))
+	s.Send(wire.Paced, message)
+}
+
+// CountFeedBytes returns the size of the batches and replays that this node has sent, summed over the agents.
+func (h *Hub) CountFeedBytes() uint64 { return h.feedBytes.Load() }
+
 // addSection adds a section that arrived on source to the next batch.
 func (r *relay) addSection(source *link, section *model.Feed) {
 	r.mutex.Lock()
@@ -193,6 +203,7 @@ func (r *relay) sendBatch() time.Duration {
 func (r *relay) sendChangesLocked(now time.Duration, priority wire.Priority, suffix []byte) {
 	for _, target := range []*audience{&r.allShards, &r.ownShards} {
 		r.message = append(target.encoder.AppendBatch(r.message[:0], now), suffix...)
+		r.hub.feedBytes.Add(uint64(len(r.message) * len(target.agents)))
 		for _, agent := range target.agents {
 			agent.conn.Send(priority, r.message)
 		}

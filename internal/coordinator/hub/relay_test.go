@@ -244,6 +244,9 @@ func TestAgentReceivesTheKeysOfSectionsThatCannotBeMerged(t *testing.T) {
 			}
 		}
 		require.Equal(f, expected, actual)
+		if a.ID == wire.DirectChannel {
+			require.Greater(f, f.leader.CountFeedBytes(), uint64(len(expected)*model.FeedKeyBytes))
+		}
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
@@ -195,4 +196,21 @@ func TestOnlyMessagesBehindAWriteAreBlocked(t *testing.T) {
 		sender.Send(Lazy, []byte("second"))
 		require.Positive(t, sender.GetBlockedBytes())
 	})
+}
+
+// BenchmarkFillFrame queues the reports of one tick of a link.
+func BenchmarkFillFrame(b *testing.B) {
+	var queue frameQueue
+	var frames []*bufferpool.Buffer
+	report := make([]byte, 600)
+	b.SetBytes(400 * int64(len(report)))
+	for b.Loop() {
+		for range 400 {
+			queue.appendMessages(1, Paced, report)
+		}
+		frames = queue.takeFrames(frames[:0], len(queue.frames))
+		for _, frame := range frames {
+			frame.Release()
+		}
+	}
 }

@@ -15,12 +15,14 @@ const targetFrameBytes = 256 << 10
 type frameQueue struct {
 	frames    []*bufferpool.Buffer
 	byteCount int // Without the headers.
+	// previousBytes is the size of the last frame that was taken. A new one starts with that capacity, so it is seldom copied to grow.
+	previousBytes int
 }
 
 func (q *frameQueue) appendMessages(channel ChannelID, priority Priority, messages []byte) {
 	maxBytes := messageHeaderBytes + envelopeHeaderBytes + len(messages)
 	if len(q.frames) == 0 || len(q.frames[len(q.frames)-1].Bytes)+maxBytes > targetFrameBytes {
-		frame := bufferpool.Get(frameHeaderBytes + maxBytes)
+		frame := bufferpool.Get(max(frameHeaderBytes+maxBytes, q.previousBytes))
 		frame.Bytes = frame.Bytes[:frameHeaderBytes]
 		q.frames = append(q.frames, frame)
 	}
@@ -35,6 +37,7 @@ func (q *frameQueue) appendMessages(channel ChannelID, priority Priority, messag
 func (q *frameQueue) takeFrames(dst []*bufferpool.Buffer, count int) []*bufferpool.Buffer {
 	for _, frame := range q.frames[:count] {
 		q.byteCount -= len(frame.Bytes) - frameHeaderBytes
+		q.previousBytes = min(len(frame.Bytes), targetFrameBytes)
 		binary.LittleEndian.PutUint32(frame.Bytes, uint32(len(frame.Bytes)-frameHeaderBytes))
 	}
 	dst = append(dst, q.frames[:count]...)
