@@ -406,9 +406,9 @@ func TestInputDelayAndRolesFollowInput(t *testing.T) {
 	f.advanceTime(7 * time.Second)
 	require.GreaterOrEqual(t, f.feedTraces().Backlog, time.Second, "exporters may still be in their backoff")
 	f.advanceTime(model.LateWindow)
-	requireState(6*time.Second, 0)
+	requireState(0, model.RoleIdleExporter)
 	f.AddEvent(&model.Event{TraceID: id, Kind: model.EventVisitStart, Visit: model.Visit{Flags: model.VisitRemoteParent | model.VisitMessage}})
-	requireState(6*time.Second, model.RoleUnlinked|model.RoleConsumer)
+	requireState(0, model.RoleUnlinked|model.RoleConsumer|model.RoleIdleExporter)
 }
 
 func TestResentPluginSpanIsCountedOnce(t *testing.T) {

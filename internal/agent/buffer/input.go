@@ -10,6 +10,10 @@ import (
 // PluginExportWait covers the 200 ms batch delay of the SDK plug-ins.
 const PluginExportWait = 300 * time.Millisecond
 
+// exportWaitLifetime is how long a host imposes an export wait after the last input that needs it. The wait delays the status of
+// every trace in the fleet, so a service that has moved to the queue must not impose it for good.
+const exportWaitLifetime = model.LateWindow
+
 // inputLog records what kinds of input the host receives. It is in mapped memory. Each time is zero for never.
 type inputLog struct {
 	lastRecordAt, lastStockSpanAt, lastPluginSpanAt summary.Time
@@ -24,6 +28,15 @@ func (l *inputLog) recordSpan(now summary.Time, kinds model.InputKind) {
 	}
 	if kinds&model.InputPlugin != 0 {
 		l.lastPluginSpanAt = now
+	}
+}
+
+// renewExportWaits follows an outage of this duration, in which no exporter could be heard.
+func (l *inputLog) renewExportWaits(now summary.Time, duration time.Duration) {
+	for _, lastSpanAt := range []*summary.Time{&l.lastStockSpanAt, &l.lastPluginSpanAt} {
+		if *lastSpanAt > now.Add(-duration-exportWaitLifetime) {
+			*lastSpanAt = now
+		}
 	}
 }
 
@@ -63,6 +76,9 @@ func (b *Buffer) GetRoles() (roles model.HostRoles) {
 	if input.lastMessageAt != 0 {
 		roles |= model.RoleConsumer
 	}
+	if b.getExportWait() < b.getExportWaitSince(0) {
+		roles |= model.RoleIdleExporter
+	}
 	return roles
 }
 
@@ -90,12 +106,18 @@ func (b *Buffer) GetIdleTime() time.Duration {
 	return idleTime
 }
 
-// getExportWait returns the longest export wait among the kinds of input in this incarnation. A service may be idle for any time.
-func (b *Buffer) getExportWait() (wait time.Duration) {
-	if b.HasReceivedPluginSpans() {
+// getExportWait returns the export wait that the host imposes on every status. A service may be idle for any time, and then hold a
+// span again. That span adds a revision when it arrives, and every loss interval covers it through getMaxExportWait.
+func (b *Buffer) getExportWait() time.Duration {
+	return b.getExportWaitSince(b.clock.Now.Add(-exportWaitLifetime))
+}
+
+// getExportWaitSince returns the longest export wait among the kinds of input after start.
+func (b *Buffer) getExportWaitSince(start summary.Time) (wait time.Duration) {
+	if b.trailer.input.lastPluginSpanAt > start {
 		wait = PluginExportWait
 	}
-	if b.trailer.input.lastStockSpanAt != 0 {
+	if b.trailer.input.lastStockSpanAt > start {
 		wait = max(wait, b.exportWait)
 	}
 	return wait
@@ -104,7 +126,7 @@ func (b *Buffer) getExportWait() (wait time.Duration) {
 // getMaxExportWait returns the export wait of any OTLP input that the host has had, or may have for the first time.
 func (b *Buffer) getMaxExportWait() time.Duration {
 	if b.HasReceivedOTLP() {
-		return b.getExportWait()
+		return b.getExportWaitSince(0)
 	}
 	return b.exportWait
 }

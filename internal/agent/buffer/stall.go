@@ -71,6 +71,7 @@ func (b *Buffer) recordOutage(duration time.Duration) {
 		duration = max(duration, input.resumedAt.GetAge(now))
 	}
 	b.header.losses.Add(summary.LossOutage, now.Add(-duration-b.getMaxExportWait()), now)
+	input.renewExportWaits(now, duration)
 	b.expectRetries(min(firstRetryDelay+duration, maxReconnectDelay))
 }
 
