@@ -3,6 +3,7 @@ package queuetest
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -186,7 +187,12 @@ func (a *Agent) Drain() *Records {
 // WaitForSpans drains until spanCount spans have arrived.
 func (a *Agent) WaitForSpans(spanCount int) *Records {
 	a.t.Helper()
-	testutil.WaitUntil(a.t, "all spans arrive", func() bool { return len(a.Drain().Spans) >= spanCount })
+	testutil.WaitForSuccess(a.t, func() error {
+		if records := a.Drain(); len(records.Spans) < spanCount {
+			return fmt.Errorf("expected %d spans, actual %d with dropped_ids=%v and drops=%v", spanCount, len(records.Spans), records.DroppedIDs, records.Drops)
+		}
+		return nil
+	})
 	return a.Drain()
 }
 
