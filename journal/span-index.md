@@ -48,7 +48,7 @@ the common pairs, since nearly every stored trace has some error and some slow s
 
 Indexing a whole trace again with each revision would double the work for stock SDKs, whose spans come late. A later page is a row that is marked as a continuation, and a condition on two spans
 selects `(a and b) or (continuation and (a or b))`. The seeded test found one hole in that: with a trigger name in the first page and the only span of the time range in the second, neither row
-was a candidate.
+was a candidate. Run on 40 seeds, it found another: the slowest-first order took the bound of a trace's first candidate, and so skipped a longer span in a later page.
 
 The status is not in the index, because it changes without a revision.
 
@@ -89,4 +89,5 @@ it could not follow anyway. A low thread priority was not tried: a descheduled t
 
 ## What remains
 
-Each replica decodes every span for its own index, so a cluster pays three times 0.6 ms for a trace. Building a file on one replica and copying it would cut that to a third.
+Each replica decodes every span for its own index, so a cluster pays three times 0.6 ms for a trace. A replica with a hole already copies the files of the others. Building each new file on only one would cut the cost to a third,
+but the newest pages would then be searchable on that one alone.

@@ -21,9 +21,50 @@ const (
 )
 
 var (
-	spanSearchOperation = shardOperation[query.SearchRequest, query.SearchResult]{"/shard/v1/span-search", (*replica).waitForReadIndex, (*replica).searchSpans}
-	aggregateOperation  = shardOperation[query.AggregateRequest, query.Aggregate]{"/shard/v1/aggregate", (*replica).waitForReadIndex, (*replica).aggregateSpans}
+	spanSearchOperation = newQueryOperation("/shard/v1/span-search", (*replica).searchSpans)
+	aggregateOperation  = newQueryOperation("/shard/v1/aggregate", (*replica).aggregateSpans)
 )
+
+// queryRequest lets a replica whose span index has holes decline, with a nil response. Its scans would be a thousand times slower.
+type queryRequest[Request any] struct {
+	Request    Request
+	MayDecline bool
+}
+
+func newQueryOperation[Request, Response any](
+	path string, serve func(*replica, context.Context, Request) (Response, error),
+) shardOperation[queryRequest[Request], *Response] {
+	return shardOperation[queryRequest[Request], *Response]{path, (*replica).waitForReadIndex, func(r *replica, ctx context.Context, request queryRequest[Request]) (*Response, error) {
+		if request.MayDecline && !r.spans.IsGapless() {
+			return nil, nil
+		}
+		if err := r.checkSalvageFinished(); err != nil {
+			return nil, err
+		}
+		response, err := serve(r, ctx, request.Request)
+		return &response, err
+	}}
+}
+
+// runQuery prefers a replica with a whole span index, and otherwise takes any.
+func runQuery[Request, Response any](
+	ctx context.Context, n *Node, operation shardOperation[queryRequest[Request], *Response], shard int, request Request,
+) (result Response, err error) {
+	response, _, err := operation.run(ctx, n, shard, queryRequest[Request]{request, true})
+	forwarded := forwardedRequest[queryRequest[Request]]{Shard: shard, Request: queryRequest[Request]{request, true}, CanFailOver: true}
+	if response == nil && err == nil {
+		for _, node := range n.listReplicaNodes(shard) {
+			if other, err := operation.makeAttempt(ctx, n, node, forwarded); other != nil && err == nil {
+				return *other, nil
+			}
+		}
+		response, _, err = operation.run(ctx, n, shard, queryRequest[Request]{request, false})
+	}
+	if err != nil {
+		return result, err
+	}
+	return *response, nil
+}
 
 // openSpanIndex sets r.spans. r.store must be set.
 func (r *replica) openSpanIndex(directory string) (err error) {
@@ -32,13 +73,14 @@ func (r *replica) openSpanIndex(directory string) (err error) {
 		builderBytes = min(builderBytes, limitBytes/builderDivisor)
 	}
 	r.spans, err = spanindex.Open(spanindex.Options{
-		Directory: filepath.Join(directory, "span-index"), Log: r.store, IsReady: func() bool { return r.group.GetStatus().Ready },
+		Directory: filepath.Join(directory, "span-index"), Log: r.store, Peers: r.store.GetPeers(),
+		IsReady:      func() bool { return r.group.GetStatus().Ready },
 		BuilderBytes: int(builderBytes), Scheduler: r.node.indexScheduler, Budget: r.node.config.Budget, Logger: r.node.logger.With("shard", r.shardIndex),
 	})
 	if err != nil {
 		return err
 	}
-	r.store.SetSpanIndex(r.spans.GetRewriteCount)
+	r.store.SetSpanIndex(r.spans.GetRewriteCount, spanindex.PeerPattern, r.spans)
 	r.spans.Start()
 	return nil
 }
@@ -87,9 +129,6 @@ func (s queryShard) ReadTraces(ctx context.Context, ids []model.TraceID, endPosi
 }
 
 func (r *replica) searchSpans(ctx context.Context, request query.SearchRequest) (query.SearchResult, error) {
-	if err := r.checkSalvageFinished(); err != nil {
-		return query.SearchResult{}, err
-	}
 	result, err := r.node.queries.Search(ctx, queryShard{r}, request)
 	if err != nil || request.LostSpanQuery == nil || !r.store.GetCatalog().HasLoss() {
 		return result, err
@@ -105,9 +144,6 @@ func (r *replica) searchSpans(ctx context.Context, request query.SearchRequest) 
 }
 
 func (r *replica) aggregateSpans(ctx context.Context, request query.AggregateRequest) (query.Aggregate, error) {
-	if err := r.checkSalvageFinished(); err != nil {
-		return query.Aggregate{}, err
-	}
 	return r.node.queries.Aggregate(ctx, queryShard{r}, request)
 }
 
@@ -119,12 +155,10 @@ func (n *Node) CountShards() (int, error) {
 
 // SearchShard runs one shard's part of a search on one of its replicas.
 func (n *Node) SearchShard(ctx context.Context, shard int, request query.SearchRequest) (query.SearchResult, error) {
-	result, _, err := spanSearchOperation.run(ctx, n, shard, request)
-	return result, err
+	return runQuery(ctx, n, spanSearchOperation, shard, request)
 }
 
 // AggregateShard runs one shard's part of an aggregation on one of its replicas.
 func (n *Node) AggregateShard(ctx context.Context, shard int, request query.AggregateRequest) (query.Aggregate, error) {
-	result, _, err := aggregateOperation.run(ctx, n, shard, request)
-	return result, err
+	return runQuery(ctx, n, aggregateOperation, shard, request)
 }

@@ -84,6 +84,10 @@ func (h *history) applyChange() {
 		h.removeTraces(id)
 	case draw < 989:
 		h.removeTraces(shard.ExpirePack()...)
+	case draw < 991: // The disk is replaced, and another replica has the old index, which stays as it is.
+		shard.Peer = shard.Index
+		h.directories[shardIndex] = h.t.TempDir()
+		shard.OpenIndex(h.t, h.directories[shardIndex], smallBuilderBytes)
 	case draw < 994:
 		shard.OpenIndex(h.t, h.directories[shardIndex], smallBuilderBytes)
 	default:

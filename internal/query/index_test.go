@@ -169,6 +169,25 @@ func TestDamagedFilesAreBuiltAgain(t *testing.T) {
 	require.Equal(t, [2]int{1, 1}, [2]int{matchCount, readCount})
 }
 
+func TestEmptyReplicaCopiesFilesExceptThoseWithPurgedTraces(t *testing.T) {
+	s := newOrderStore(t)
+	s.addOrders(1, 1000)
+	s.catchUp()
+	s.Purge(otlptest.NewTraceID(940)) // The other replica has not applied this.
+	s.Peer = s.Index
+	s.directory = t.TempDir()
+	s.OpenIndex(t, s.directory, smallBuilderBytes)
+	s.PageReadCount = 0
+	require.False(t, s.Index.IsGapless())
+	s.catchUp()
+	require.True(t, s.Index.IsGapless())
+	require.Less(t, s.PageReadCount, 250)
+	content, _ := s.readFiles()
+	require.True(t, strings.Contains(content, "customer-941@") && !strings.Contains(content, "customer-940@"))
+	matchCount, readCount := s.search(`{ .customer =~ "customer-.4.@.*" }`, model.Query{Limit: 100})
+	require.Equal(t, [2]int{89, 89}, [2]int{matchCount, readCount})
+}
+
 func TestQueryOutlastsAMergeOfItsFiles(t *testing.T) {
 	s := newOrderStore(t)
 	s.addOrders(1, 49)

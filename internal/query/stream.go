@@ -89,12 +89,9 @@ func (s *candidateStream) readCandidates(
 		}
 		next := s.items[0]
 		if next.load == nil {
-			heap.Pop(&s.items)
-			if next.cursor != s.position && !isSkipped(next.maxSpanDuration) {
-				s.position = next.cursor
-				candidates = append(candidates, spanindex.Candidate{
-					TraceID: next.cursor.TraceID, AcceptedAtUnixMicro: next.cursor.AcceptedAtUnixMicro, MaxSpanDuration: next.maxSpanDuration,
-				})
+			s.position = next.cursor
+			if candidate := s.popTrace(); !isSkipped(candidate.MaxSpanDuration) {
+				candidates = append(candidates, candidate)
 			}
 			continue
 		}
@@ -112,6 +109,17 @@ func (s *candidateStream) readCandidates(
 		s.addItems(parts, loaded)
 	}
 	return candidates, nil
+}
+
+// popTrace joins the candidates of the next trace. The parts that may have one precede it, so all of them are in items.
+func (s *candidateStream) popTrace() spanindex.Candidate {
+	cursor := s.items[0].cursor
+	joined := spanindex.Candidate{TraceID: cursor.TraceID, AcceptedAtUnixMicro: cursor.AcceptedAtUnixMicro}
+	for len(s.items) > 0 && s.items[0].cursor == cursor && s.items[0].load == nil {
+		joined.MaxSpanDuration = max(joined.MaxSpanDuration, s.items[0].maxSpanDuration)
+		heap.Pop(&s.items)
+	}
+	return joined
 }
 
 func (s *candidateStream) listParts(ctx context.Context) error {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
@@ -34,9 +36,14 @@ func (s *Shard) GetCatalog() *catalog.Catalog { return s.getCatalog() }
 // IsDiskLow reports whether the free space of this replica's disk is below --min-free-disk.
 func (s *Shard) IsDiskLow() bool { return s.capacity.disk.IsLow() }
 
-// SetSpanIndex makes a purge wait until getRewriteCount returns the catalog's RewriteCount.
-func (s *Shard) SetSpanIndex(getRewriteCount func() int64) {
+// GetPeers returns the client of the shard's other replicas.
+func (s *Shard) GetPeers() *peer.Client { return s.peers }
+
+// SetSpanIndex makes a purge wait until getRewriteCount returns the catalog's RewriteCount. It passes the requests of the other
+// replicas that match pattern to handler.
+func (s *Shard) SetSpanIndex(getRewriteCount func() int64, pattern string, handler http.Handler) {
 	s.purger.getSpanIndexRewriteCount.Store(&getRewriteCount)
+	s.mux.Handle(pattern, handler)
 }
 
 func (s *Shard) getSpanIndexRewriteCount() int64 {

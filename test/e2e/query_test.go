@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -47,9 +49,9 @@ func TestSearchFindsAnAttributeOfTracesFromBeforeItWasIndexed(t *testing.T) {
 	findOnlyTrace(t, coordinator, client.Query{Attributes: []string{"customer.id=customer-7"}}, id)
 }
 
-// countIndexFilesWith returns how many span index files of the cluster have the ID of a trace.
-func countIndexFilesWith(t *testing.T, cluster *localcluster.Cluster, id client.TraceID) (count int) {
-	for _, coordinator := range cluster.Coordinators {
+// countIndexFilesWith returns how many span index files of the coordinators have the ID of a trace.
+func countIndexFilesWith(t *testing.T, id client.TraceID, coordinators ...*localcluster.Node) (count int) {
+	for _, coordinator := range coordinators {
 		require.NoError(t, filepath.WalkDir(coordinator.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
 			if filepath.Ext(path) == ".spans" {
 				content, _ := os.ReadFile(path) // A merge may have replaced it.
@@ -87,8 +89,40 @@ func TestQueriesOnSeveralNodes(t *testing.T) {
 	_, err := runRetrace(t, "list", "--url", coordinator.APIURL, "--query", "{ parent.name = 1 }")
 	require.ErrorContains(t, err, "column 3: the scope parent is not supported")
 
-	testutil.WaitUntil(t, "each replica has written an index file", func() bool { return countIndexFilesWith(t, cluster, ids[0]) == 3 })
+	testutil.WaitUntil(t, "each replica has written an index file", func() bool { return countIndexFilesWith(t, ids[0], cluster.Coordinators...) == 3 })
 	checkOutput(t, "delete --attribute customer.id=customer-0 --purge"+url, ids[0].String(), "Deleted traces: 1.")
-	require.Zero(t, countIndexFilesWith(t, cluster, ids[0]))
+	require.Zero(t, countIndexFilesWith(t, ids[0], cluster.Coordinators...))
 	findOnlyTrace(t, coordinator, client.Query{TraceQL: `{ .customer.id =~ "customer-[01]" }`}, ids[1])
+
+	holder := cluster.Coordinators[slices.IndexFunc(cluster.Coordinators, func(node *localcluster.Node) bool { return countIndexFilesWith(t, ids[1], node) > 0 })]
+	holder.Kill()
+	directories, err := filepath.Glob(filepath.Join(holder.DataDirectory, "shards", "*", "span-index"))
+	require.NoError(t, err)
+	for _, directory := range directories {
+		require.NoError(t, os.RemoveAll(directory))
+	}
+	restartNodes(t, retraceBinary, holder)
+	findOnlyTrace(t, holder, client.Query{TraceQL: `{ .customer.id = "customer-1" }`}, ids[1])
+	testutil.WaitUntil(t, "the index is restored", func() bool { return countIndexFilesWith(t, ids[1], holder) == 1 })
+}
+
+func TestIndexHasTheValuesOfEveryRevision(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1, Shards: 1})
+	coordinator, ids := cluster.Coordinators[0], make([]client.TraceID, 12)
+	for index := range ids {
+		ids[index] = submitTrace(t, cluster, buildPayment(index, 1, 0))
+	}
+	for index, id := range ids {
+		sendTraces(t, cluster.Agents[0], buildTraces(id, "mailer", testSpan{name: fmt.Sprint("receipt-", index), id: 3, parentID: 1}))
+	}
+	for index, id := range ids {
+		text := fmt.Sprintf(`{ .customer.id = "customer-%d" } > { name = "receipt-%[1]d" }`, index)
+		testutil.WaitUntil(t, text+" reads only its trace", func() bool {
+			metrics, err := coordinator.Client.GetMetrics(t.Context(), client.SpanQuery{TraceQL: text + " | count_over_time()", ReadTime: 50 * time.Second}, 0)
+			require.NoError(t, err)
+			return metrics.Sample.TracesRead == 1 && len(metrics.Series) == 1
+		})
+		findOnlyTrace(t, coordinator, client.Query{TraceQL: text}, id)
+	}
 }

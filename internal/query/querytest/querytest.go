@@ -4,7 +4,11 @@ package querytest
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -16,6 +20,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/query/spanindex"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
@@ -24,6 +29,11 @@ type Shard struct {
 	Index *spanindex.Index
 	// BeforeRead, unless it is nil, is called for each trace whose spans a query reads.
 	BeforeRead func(model.TraceID)
+
+	// Peer, unless it is nil, is the index of another replica.
+	Peer *spanindex.Index
+	// PageReadCount counts the pages that indexes have read.
+	PageReadCount int
 
 	mutex     sync.Mutex
 	state     catalog.Catalog
@@ -42,7 +52,7 @@ func NewShard(t testing.TB, directory string, builderBytes int) *Shard {
 // OpenIndex replaces Index, as a restart does.
 func (s *Shard) OpenIndex(t testing.TB, directory string, builderBytes int) {
 	index, err := spanindex.Open(spanindex.Options{
-		Directory: directory, Log: s, IsReady: func() bool { return true }, BuilderBytes: builderBytes,
+		Directory: directory, Log: s, Peers: s, IsReady: func() bool { return true }, BuilderBytes: builderBytes,
 		Scheduler: spanindex.NewScheduler(), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
@@ -154,6 +164,7 @@ func (s *Shard) ListPages(_ context.Context, pack catalog.Pack) (rows []table.Ro
 func (s *Shard) ReadPages(_ context.Context, pack catalog.Pack, rows []table.Row) ([]store.SearchPage, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.PageReadCount += len(rows)
 	pages := make([]store.SearchPage, len(rows))
 	for index, row := range rows {
 		position := pack.Position + int64(row.PageOffset)
@@ -163,6 +174,34 @@ func (s *Shard) ReadPages(_ context.Context, pack catalog.Pack, rows []table.Row
 		}
 	}
 	return pages, nil
+}
+
+// ListPeers and the next two methods implement spanindex.Peers.
+func (s *Shard) ListPeers() []peer.Replica {
+	if s.Peer == nil {
+		return nil
+	}
+	return []peer.Replica{{Name: "peer"}}
+}
+
+// Fetch calls the handler of Peer.
+func (s *Shard) Fetch(ctx context.Context, _ peer.Replica, path string, _ []byte) ([]byte, error) {
+	mux, response := http.NewServeMux(), httptest.NewRecorder()
+	mux.Handle(spanindex.PeerPattern, s.Peer)
+	mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
+	if response.Code != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: status %d", path, response.Code)
+	}
+	return response.Body.Bytes(), nil
+}
+
+// CopyBody is Fetch into output.
+func (s *Shard) CopyBody(ctx context.Context, replica peer.Replica, path string, output io.Writer) error {
+	body, err := s.Fetch(ctx, replica, path, nil)
+	if err == nil {
+		_, err = output.Write(body)
+	}
+	return err
 }
 
 // ListParts and ReadTraces implement query.Shard.

@@ -53,6 +53,11 @@ func (x *Index) backfillOnce(ctx context.Context, state *catalog.Catalog) (hasPr
 	m := &x.maintenance
 	holes := listHoles(*x.files.Load(), state, x.tail.coverage.Start)
 	m.holeBytes = catalog.ExtentSet(holes).CountBytes()
+	if m.backfill == nil && len(holes) > 0 {
+		if hasCopied, err := x.copyOnce(ctx, state, holes); hasCopied || err != nil {
+			return hasCopied, err
+		}
+	}
 	if m.backfill == nil {
 		positions, found := m.selectBackfill(state, holes)
 		if !found {

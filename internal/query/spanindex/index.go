@@ -54,6 +54,7 @@ type Log interface {
 type Options struct {
 	Directory string
 	Log       Log
+	Peers     Peers
 	// IsReady reports whether the catalog of Log has caught up. Before that it cannot show which files are obsolete.
 	IsReady func() bool
 	// BuilderBytes is the memory at which a builder is written to a file. An Index has up to two builders.
@@ -72,6 +73,7 @@ type Index struct {
 	rewriteCount atomic.Int64
 	// unindexedBytes is the size of the part of the log that a query has to scan.
 	unindexedBytes atomic.Int64
+	isGapless      atomic.Bool
 	demand         wait.Signal
 
 	// tailMutex guards the content of tail, and snapshot. Only the maintenance goroutine changes tail.
@@ -88,6 +90,7 @@ type Index struct {
 func Open(options Options) (*Index, error) {
 	x := &Index{options: options, demand: wait.NewSignal(), cancel: func() {}}
 	x.maintenance.retryTimes = make(map[int64]time.Time)
+	x.maintenance.wasDamaged = make(map[coverage]bool)
 	files, err := loadFiles(options.Directory, options.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("open span index: %w", err)
@@ -143,6 +146,9 @@ func (x *Index) GetRewriteCount() int64 {
 	}
 	return x.rewriteCount.Load()
 }
+
+// IsGapless reports whether the index covers the log, apart from the newest pages that it is following.
+func (x *Index) IsGapless() bool { return x.isGapless.Load() }
 
 // CountBytes returns the size of the files, and that of the log that is not indexed yet.
 func (x *Index) CountBytes() (fileBytes, unindexedBytes int64) {

@@ -42,6 +42,10 @@ type maintenanceState struct {
 	backfillEnd int64
 	// retryTimes is keyed by the end position of a range that could not be read.
 	retryTimes map[int64]time.Time
+	// peerFiles has the files of other replicas that have not been considered since peersListedAt.
+	peerFiles     []peerFile
+	peersListedAt time.Time
+	wasDamaged    map[coverage]bool
 	// isSettled says that there was no hole and no merge to do, and that the files have not changed since. It keeps the idle cost
 	// independent of the count of files.
 	isSettled bool
@@ -86,7 +90,10 @@ func (x *Index) runRound(ctx context.Context) (hasMore bool, err error) {
 	if err := errors.Join(x.removeObsoleteFiles(state), x.removeErasedPages(ctx, state)); err != nil {
 		return false, err
 	}
-	defer func() { x.unindexedBytes.Store(x.maintenance.holeBytes + state.EndPosition - x.tail.coverage.End) }()
+	defer func() {
+		x.unindexedBytes.Store(x.maintenance.holeBytes + state.EndPosition - x.tail.coverage.End)
+		x.isGapless.Store(x.maintenance.holeBytes == 0 && !x.options.Log.IsDiskLow())
+	}()
 	if x.options.Log.IsDiskLow() {
 		return false, nil
 	}
@@ -154,6 +161,7 @@ func (x *Index) removeObsoleteFiles(state *catalog.Catalog) (err error) {
 		obsolete := slices.DeleteFunc(slices.Clone(files), func(listed *file) bool {
 			_, isKept := slices.BinarySearchFunc(kept, listed, compareFiles)
 			if listed.isDamaged.Load() {
+				x.maintenance.wasDamaged[listed.Coverage] = true
 				x.options.Logger.Warn("building a damaged span index file again", "path", listed.path)
 			}
 			return isKept && !listed.isDamaged.Load()
