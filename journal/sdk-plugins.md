@@ -1,5 +1,7 @@
 # SDK plug-ins
 
+[The queue](plugin-queue.md) has since replaced OTLP as the default, and the encoders and benchmarks below.
+
 A plug-in must count visits inside an official SDK, export within 200 ms, and add at most 10% to that SDK's CPU.
 [Figures](#figures) has the benchmark. The other numbers are single profiling runs on a busy machine,
 in µs for a request of three spans and one call, so they show only directions.
