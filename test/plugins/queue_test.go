@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -357,12 +358,25 @@ func TestEachForkedPythonProcessHasItsOwnQueue(t *testing.T) {
 
 	t.Log("a child that outlives its parent does not hide the parent's kill")
 	client.runCommand(t, command{Op: "start", Span: "b", Kind: kindServer})
-	var childID int
-	_, err := fmt.Sscan(client.runCommand(t, command{Op: "fork_idle_child"})["pid"], &childID)
-	require.NoError(t, err)
-	defer func() { _ = syscall.Kill(childID, syscall.SIGKILL) }()
+	defer client.forkIdleChild(t)()
 	require.NoError(t, client.process.Process.Kill())
 	require.Empty(t, client.waitForEvents(t, model.EventVisitAbort, 1).Drops)
+}
+
+// A parent with a queue does not repeat the starts of its children, so the agent must expect such a child's requests.
+func TestForkedPythonChildWithNoQueueSendsWatermarks(t *testing.T) {
+	t.Parallel()
+	agent, queue := startMockAgent(t), newQueueAgent(t)
+	queue.Options.BudgetBytes = 64 << 10 // One queue.
+	client := &queueClient{driver: pythonLoader.startDriver(t, agent, "RETRACE_SOCKET="+queue.start().Options.SocketPath), agent: queue}
+	defer client.waitForQueue(t).forkIdleChild(t)()
+	agent.takeExports(t, func(e exports) bool { return len(e.watermarks) > 0 && e.watermarks[0].millis > 0 })
+}
+
+func (c *queueClient) forkIdleChild(t *testing.T) (kill func()) {
+	childID, err := strconv.Atoi(c.runCommand(t, command{Op: "fork_idle_child"})["pid"])
+	require.NoError(t, err)
+	return func() { _ = syscall.Kill(childID, syscall.SIGKILL) }
 }
 
 // A signal handler ends spans and raises exceptions in the middle of other writes.

@@ -41,6 +41,7 @@ class Exporter:
         self._is_failing = False  # The latest attempt to export failed. A child inherits this.
         self.parent_visits: InheritedVisits | None = None  # Set in a forked child.
         self._uses_otlp = False  # A child inherits this.
+        self._has_parent_with_queue = False  # Such a parent does not repeat the starts of its children.
         self._start_threads(is_attached=True)
         # Many children end with exec or os._exit, so over OTLP a child attaches only with its first record.
         register_fork_handler(self._restart_in_child)
@@ -82,6 +83,7 @@ class Exporter:
     def _restart_in_child(self) -> None:
         self._close_inherited_queue()
         self.parent_visits = self.inherited_visits
+        self._has_parent_with_queue = self._agent.has_queue
         self._start_threads(is_attached=False)
 
     def _set_attached(self, is_attached: bool) -> None:
@@ -119,7 +121,7 @@ class Exporter:
         start_time = time.monotonic()
         timeout_s = CHILD_WAIT_S + min(CHILD_WAIT_RATIO * (start_time - self._start_time) - self._waited_s, 0)
         if timeout_s > 0 and not self._is_agent_unreachable():
-            self._is_detaching = parent_visits.find_free_slot() >= 0
+            self._is_detaching = not self._has_parent_with_queue and parent_visits.find_free_slot() >= 0
             if self.flush(timeout_s):
                 self.flush(start_time + timeout_s - time.monotonic())
             self._is_detaching = False
@@ -133,7 +135,7 @@ class Exporter:
         if not self._uses_otlp:
             cause = self.queue.run_while_usable()
             self._uses_otlp = True
-            self._set_attached(self._is_attached)
+            self._set_attached(self._is_attached or self._has_parent_with_queue)
             logger.warning(
                 "Retrace uses OTLP to %s:%s, which costs more: %s", self._agent.host, self._agent.port, cause
             )
