@@ -1,5 +1,5 @@
 # Traffic for `retrace-sim run --random-faults --set seed=N`, which draws about 22 overlapping faults from the seed,
-# and also upgrades, two retirements, a crash and a slow agent.
+# and also upgrades, two retirements, a crash, a slow agent, and restarts and pauses of services.
 # One machine, 8 cores, 8 GiB. Run time 115 s. The drain is longer than every timeout of a trace.
 # Expected: zero violations with every seed.
 seed: 1

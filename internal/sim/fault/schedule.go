@@ -42,7 +42,18 @@ func GenerateSchedule(s *scenario.Scenario) []scenario.Fault {
 	}
 	faults = append(faults, fullRestart)
 	slices.SortFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.AtS, b.AtS) })
-	return append(faults, drawLifecycleFaults(random, s.DurationS)...)
+	return slices.Concat(faults, drawLifecycleFaults(random, s.DurationS), drawServiceFaults(random, s.DurationS))
+}
+
+// drawServiceFaults returns two restarts and two pauses of service processes.
+func drawServiceFaults(random *rand.Rand, runSeconds float64) (faults []scenario.Fault) {
+	for _, action := range slices.Repeat([]string{scenario.ActionRestart, scenario.ActionPause}, 2) {
+		fault := scenario.Fault{Action: action, Target: scenario.TargetRandomService, Count: 1, Disk: scenario.DiskKept}
+		drawTimes(random, &fault, runSeconds)
+		fault.DurationS = max(fault.DurationS, minDurationSeconds)
+		faults = append(faults, fault)
+	}
+	return faults
 }
 
 // drawLifecycleFaults returns repeated upgrades of agents, one slow agent, one crash and two retirements.
