@@ -78,6 +78,7 @@ func TestGapOfAWholeTrace(t *testing.T) {
 	actual := store.checkRequests(t, 1)
 	require.Equal(t, store.traces[2].TraceID, actual.Violations[violationWronglyConfirmed].Samples[0].TraceID)
 	require.Equal(t, store.traces[3].TraceID, actual.Violations[violationInvalidStatus].Samples[0].TraceID)
+	require.Equal(t, store.traces[1].TraceID, actual.WholeGapReasons["unreachable"].Samples[0].TraceID)
 	counts := actual.Triggers["slow"].Counts
 	require.Equal(t, []int64{2, 2, counts.Complete}, []int64{counts.Violations, counts.NoGap, counts.Counted})
 

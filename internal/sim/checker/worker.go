@@ -119,6 +119,10 @@ func (w *worker) classifyGap(o *outcome, trace *client.Trace) {
 	if o.Whole > 0 && trace.Gap == client.GapNone {
 		o.NoGap = 1
 	}
+	if o.Whole > 0 && o.NoGap == 0 && trace.Gap != "" && len(trace.Missing) > 0 {
+		entry := trace.Missing[max(0, slices.IndexFunc(trace.Missing, func(missing client.Missing) bool { return !missing.Unverified }))]
+		o.addFinding(w.outcomes.WholeGapReasons, entry.Reason, func() string { return fmt.Sprintf("%+v", entry) })
+	}
 	o.Counted = o.Complete
 	if o.NoGap > 0 && w.faults.deadHostPeriods.overlapsInterval(o.request.Start, w.clock.ConvertTimestamp(trace.FinishedAt)) {
 		o.Counted = 1

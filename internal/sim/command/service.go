@@ -1,7 +1,6 @@
 package command
 
 import (
-	"os"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -16,12 +15,11 @@ func newServiceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "service", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			// One goroutine writes, and one serves the agent's socket. Further processors would only spin.
-			runtime.GOMAXPROCS(2)
+			runtime.GOMAXPROCS(1) // Further processors would only spin.
 			if !keepsPriority {
 				localcluster.RaisePriority()
 			}
-			return service.ServeParent(os.Stdin, os.Stdout, newLogger(command))
+			return service.ServeParent(newLogger(command))
 		},
 	}
 	command.Flags().BoolVar(&keepsPriority, "keep-priority", false, "as for run")

@@ -45,8 +45,10 @@ type Reasons struct {
 	// SlowFinishes counts, by status, the traces that finished over 40 s after their latest acceptance.
 	SlowFinishes Findings `json:"slow_finishes"`
 	// IncompleteReasons counts each reason in the missing list of a trace once. The remaining fields are subsets of it.
-	IncompleteReasons          Findings `json:"incomplete_reasons"`
-	WholeIncompleteReasons     Findings `json:"whole_incomplete_reasons"`
+	IncompleteReasons      Findings `json:"incomplete_reasons"`
+	WholeIncompleteReasons Findings `json:"whole_incomplete_reasons"`
+	// WholeGapReasons counts the whole traces that have a gap, by the first entry that is not merely unverified, or else the first.
+	WholeGapReasons            Findings `json:"whole_gap_reasons"`
 	UnrelatedIncompleteReasons Findings `json:"unrelated_incomplete_reasons"`
 	UnaffectedPartialReasons   Findings `json:"unaffected_partial_reasons"`
 }
@@ -59,7 +61,8 @@ type labeledFindings struct {
 func (r *Reasons) listFindings() []labeledFindings {
 	return []labeledFindings{
 		{"violation", &r.Violations}, {"refused", &r.RefusalReasons}, {"incomplete", &r.IncompleteReasons},
-		{"whole but incomplete", &r.WholeIncompleteReasons}, {"unrelated but incomplete", &r.UnrelatedIncompleteReasons},
+		{"whole but incomplete", &r.WholeIncompleteReasons}, {"whole but with a gap", &r.WholeGapReasons},
+		{"unrelated but incomplete", &r.UnrelatedIncompleteReasons},
 		{"unaffected but partial", &r.UnaffectedPartialReasons}, {"finished after 40 s as", &r.SlowFinishes},
 	}
 }

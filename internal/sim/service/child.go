@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"sync"
@@ -31,7 +32,7 @@ type ChildObserver interface {
 }
 
 // Child is a Process that runs ServeParent in a process of its own. Its Recorder sends each event to that process
-// through a pipe, and keeps the events in memory while the process is stopped.
+// through a socket, and keeps the events in memory while the process is stopped.
 type Child struct {
 	operationWriter
 	options       Options
@@ -58,17 +59,37 @@ func StartChild(arguments []string, options Options, observer ChildObserver) (*C
 		wake: wait.NewSignal(), connected: make(chan struct{}), exited: make(chan struct{}),
 	}
 	c.command.Stderr = os.Stderr
-	input, inputErr := c.command.StdinPipe()
-	output, outputErr := c.command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr); err != nil {
+	connection, childEnd, err := createSocketPair()
+	if err != nil {
 		return nil, err
 	}
+	defer childEnd.Close()
+	c.command.Stdin = childEnd
 	if err := c.command.Start(); err != nil {
-		return nil, fmt.Errorf("start the process of %s: %w", options.Name, err)
+		return nil, errors.Join(fmt.Errorf("start the process of %s: %w", options.Name, err), connection.Close())
 	}
-	go c.sendOperations(input)
-	go c.receiveMessages(output)
+	go c.sendOperations(connection)
+	go c.receiveMessages(connection)
 	return c, nil
+}
+
+func createSocketPair() (connection net.Conn, childEnd *os.File, err error) {
+	syscall.ForkLock.RLock() // Another child must not inherit either end.
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(descriptors[0])
+		syscall.CloseOnExec(descriptors[1])
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return nil, nil, fmt.Errorf("create the socket of a service process: %w", err)
+	}
+	parentEnd, childEnd := os.NewFile(uintptr(descriptors[0]), "parent"), os.NewFile(uintptr(descriptors[1]), "child")
+	defer parentEnd.Close()
+	if connection, err = net.FileConn(parentEnd); err != nil {
+		return nil, nil, errors.Join(err, childEnd.Close())
+	}
+	return connection, childEnd, nil
 }
 
 // Connect starts the life of the service. It precedes all events.
@@ -173,9 +194,10 @@ func (c *Child) sendOperations(input io.Writer) {
 	}
 }
 
-func (c *Child) receiveMessages(output io.Reader) {
+func (c *Child) receiveMessages(connection net.Conn) {
 	defer close(c.exited)
-	decoder := gob.NewDecoder(bufio.NewReader(output))
+	defer connection.Close()
+	decoder := gob.NewDecoder(bufio.NewReader(connection))
 	undelivered := map[int64]func(time.Duration){}
 	for {
 		var received message

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -17,10 +18,10 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
+	"github.com/dalmora-pay/retrace/internal/system/rawsocket"
 )
 
-// pipeBytes is the capacity of a pipe on Linux, and so the most that one read returns.
-const pipeBytes = 64 << 10
+const readBufferBytes = 256 << 10
 
 // server performs the operations of a Child on a Local, and is that Local's Observer.
 type server struct {
@@ -37,11 +38,17 @@ type server struct {
 	batchCount int64
 }
 
-// ServeParent is the main function of a Child's process, with its standard input and output. It returns after Child.Stop.
-func ServeParent(input io.Reader, output io.Writer, logger *slog.Logger) error {
-	s := &server{logger: logger, visits: map[uint64]*Visit{}, output: bufio.NewWriter(output)}
+// ServeParent is the main function of a Child's process, whose standard input is a socket. It returns after Child.Stop.
+func ServeParent(logger *slog.Logger) error {
+	socket, err := net.FileConn(os.Stdin)
+	if err != nil {
+		return fmt.Errorf("the standard input must be a socket to the simulator: %w", err)
+	}
+	// Ordinary system calls would wake the runtime's monitor thread, which doubles the cost of the process.
+	connection := rawsocket.Wrap(socket)
+	s := &server{logger: logger, visits: map[uint64]*Visit{}, output: bufio.NewWriter(connection)}
 	s.encoder = gob.NewEncoder(s.output)
-	frames := bufio.NewReaderSize(input, pipeBytes)
+	frames := bufio.NewReaderSize(connection, readBufferBytes)
 	var frame []byte
 	for !s.hasStopped {
 		var header [frameHeaderBytes]byte

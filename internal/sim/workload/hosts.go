@@ -24,7 +24,7 @@ type Host struct {
 	// CrashTime is the time from which the host's services write nothing, or Never.
 	CrashTime time.Duration
 	// Outages are the periods in which the service has no process, and Pauses those in which its process is stopped.
-	// Each list is ascending. A service that is down at its RemovalTime stays down.
+	// Each list is ascending. A service that is down until its RemovalTime stays down.
 	Outages, Pauses []Period
 	Service         int32
 	Ingest          scenario.Ingest
@@ -60,8 +60,8 @@ func (h *Host) addFault(fault *scenario.Fault) {
 		if fault.Action == scenario.ActionCrash {
 			h.CrashTime = period.Start
 		}
-		if h.IsDown(period.Start) {
-			h.Outages[len(h.Outages)-1].End = Never
+		if last := len(h.Outages) - 1; last >= 0 && h.Outages[last].End >= period.Start {
+			h.Outages[last].End = Never
 		}
 	case fault.TargetsServices() && fault.Action == scenario.ActionRestart:
 		h.Outages = append(h.Outages, period)
