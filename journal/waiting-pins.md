@@ -21,11 +21,14 @@ pins. Reading the code showed six things that would break at that count:
 | A list of waiting pins in the order of age, for their timeout | Not built. Recovery would have to sort it. One pass over the slots, 16,384 per sweep and only when a deadline is due, gives the same. |
 | Keeping the slot at 32 bytes | Rejected. If a granted pin's state is not in the page cache, the ack must name the trace without waiting for the disk. Without the ID, the leader would count the host as having nothing. The slot now has 40 bytes. |
 
-Sweeps skip waiting slots through a bitmap. Waiting pins spill once a quarter of the arena is in use, so the pins of triggers with credit stay
+Sweeps skip waiting slots through a bitmap. Waiting pins spill once an eighth of the arena is in use, so the pins of triggers with credit stay
 in memory. The triggering host has written its blocks to memory while the pin was provisional, so it moves them. Without that, its provisional pins
 failed as soon as the arena was full. The spill file reuses only whole pages.
 
 The first limit was one pin per 640 bytes. The benchmark then woke 8,192 pins, because 1,200,000 made a pressure of 0.59. It is now one per 500.
+
+A disk that stalled for 250 ms at first left only its used part as capacity. With a backlog on it, the pressure then jumped to 1, which
+refuses triggers and wakes pins. Now the pressure of such a host is the used share of its memory, and a stall wakes no pin.
 
 ## Result
 

@@ -46,7 +46,7 @@ type Priority uint8
 const (
 	// MemoryOnly never uses the spill file.
 	MemoryOnly Priority = iota
-	// Cold prefers the spill file to all but a quarter of the memory. It is for a string that will not be read soon.
+	// Cold prefers the spill file to all but an eighth of the memory. It is for a string that will not be read soon.
 	Cold
 	// Bulk prefers the spill file to the last quarter of the memory. It is for a string that PrepareRead precedes.
 	Bulk
@@ -98,7 +98,7 @@ func (a *Arena) Recover(fileBytes int) error {
 func (a *Arena) getReserveCount(priority Priority) int {
 	switch priority {
 	case Cold:
-		return a.memory.getUnitCount() * 3 / 4
+		return a.memory.getUnitCount() * 7 / 8
 	case Bulk:
 		return a.memory.getUnitCount() / 4
 	default:
@@ -309,10 +309,35 @@ func (a *Arena) GetUsedBytes() int { return (a.memory.usedCount + a.spill.usedCo
 // GetMemoryBytes returns the capacity without the spill file.
 func (a *Arena) GetMemoryBytes() int { return a.memory.getUnitCount() * unitBytes }
 
+// GetUsedMemoryBytes returns the space in use without the spill file.
+func (a *Arena) GetUsedMemoryBytes() int { return a.memory.usedCount * unitBytes }
+
+// DiskState says whether the spill file takes writes.
+type DiskState uint8
+
+// The values of DiskState.
+const (
+	DiskWorking DiskState = iota
+	DiskStalled           // An operation has been running for longer than slowOperationDuration.
+	DiskFailed            // The last write has failed.
+)
+
+// GetDiskState returns the state of the spill file.
+func (a *Arena) GetDiskState() DiskState {
+	switch s := &a.spill; {
+	case !s.finishOperation(0) && time.Since(s.startedAt) > slowOperationDuration:
+		return DiskStalled
+	case s.writeErr != nil:
+		return DiskFailed
+	default:
+		return DiskWorking
+	}
+}
+
 // GetCapacityBytes returns the total capacity. While the disk fails or is slow, only the used part of the spill file counts.
 func (a *Arena) GetCapacityBytes() int {
 	s := &a.spill
-	if !s.finishOperation(0) && time.Since(s.startedAt) > slowOperationDuration || s.writeErr != nil {
+	if a.GetDiskState() != DiskWorking {
 		return a.GetMemoryBytes() + s.usedCount*unitBytes
 	}
 	return a.GetMemoryBytes() + max(s.maxBytes, s.getUnitCount()*unitBytes)

@@ -288,6 +288,32 @@ func TestFailedDiskWakesWaitingPins(t *testing.T) {
 	}
 }
 
+func TestStalledDiskNeitherWakesPinsNorRaisesThePressureAtOnce(t *testing.T) {
+	f := newFixture(t)
+	file := f.observeSpillFile()
+	count := len(f.deferVisits(3000))
+	unblocked := make(chan struct{})
+	defer close(unblocked)
+	f.arena.WaitForDisk(time.Minute)
+	file.File = blockedFile{file.File, unblocked}
+	deferVisit := func() {
+		count++
+		f.addVisit(makeTraceID(uint64(count)), 1, 1, 1000)
+		f.advanceTime(200 * time.Millisecond)
+		f.requireSilentDeferral(makeTraceID(uint64(count)))
+	}
+	for f.arena.WaitForDisk(0) {
+		deferVisit()
+	}
+	require.Eventually(t, func() bool { return f.GetStatus().PinCapacityBytes < 32<<20 }, time.Minute, 10*time.Millisecond)
+	require.Less(t, f.GetStatus().PinPressure, 0.2)
+	for f.GetStatus().PinPressure < 0.6 {
+		require.Less(t, count, 4000)
+		deferVisit()
+	}
+	require.Equal(t, count, f.GetWaitingPinCount())
+}
+
 func TestDamagedWaitingPinReportsItsLoss(t *testing.T) {
 	f := newFixture(t)
 	ids := f.deferVisits(2000)

@@ -337,4 +337,3 @@ func (t *Table) spillBlocks(priority arena.Priority) {
 	x.releasedBlocks = append(x.releasedBlocks, x.blocks...)
 	x.addedBlockCount = copy(x.blocks, moved)
 }
-

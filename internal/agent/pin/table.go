@@ -284,5 +284,9 @@ func (t *Table) getFirmBytes() int { return t.Arena.GetUsedBytes() - t.provision
 func (t *Table) getPressure() float64 {
 	// An admitted trace may need any number of bytes but only one slot, so slots need less reserve.
 	slotShare := float64(t.pinCount-t.provisionalCount) / float64(t.getMaxSlotCount()-1)
+	if t.Arena.GetDiskState() != arena.DiskWorking {
+		// Only the memory takes new pins, however many wait on the disk. So a short stall refuses nothing.
+		return max(float64(t.Arena.GetUsedMemoryBytes()-t.provisionalBytes)/float64(t.Arena.GetMemoryBytes()), slotShare*slotShare)
+	}
 	return max(float64(t.getFirmBytes())/float64(t.Arena.GetCapacityBytes()), slotShare*slotShare)
 }

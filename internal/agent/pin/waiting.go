@@ -98,7 +98,8 @@ func (t *Table) sweepWaitingPins() {
 		wait.nextIndex = 0
 		return
 	}
-	wakesAny := wait.isDraining || t.getPressure() >= wakePressure
+	isSpaceShort := t.getPressure() >= wakePressure && t.Arena.GetDiskState() != arena.DiskStalled // A delivery would wait for the disk too.
+	wakesAny := wait.isDraining || isSpaceShort
 	if wait.nextIndex == 0 {
 		if !wakesAny && !t.Clock.hasReached(wait.nextPassAt) {
 			return
