@@ -46,7 +46,25 @@ func (r *replica) searchTraces(ctx context.Context, query model.Query) ([]model.
 	if err := r.checkSalvageFinished(); err != nil {
 		return nil, err
 	}
+	if query.Gap > model.GapNone && query.Status == 0 {
+		return r.searchGaps(ctx, query)
+	}
 	return r.store.SearchWithin(ctx, query, r.node.config.Budget, r.State)
+}
+
+// searchGaps skips the complete traces, which have no gap. The tables have the status, whereas the gap needs a read of each trace.
+// The second search for collecting traces finds one that was reopened meanwhile.
+func (r *replica) searchGaps(ctx context.Context, query model.Query) (headers []model.TraceHeader, _ error) {
+	for _, query.Status = range []model.Status{model.StatusCollecting, model.StatusIncomplete, model.StatusCollecting} {
+		found, err := r.store.SearchWithin(ctx, query, r.node.config.Budget, r.State)
+		if err != nil {
+			return nil, err
+		}
+		headers = append(found, headers...)
+	}
+	slices.SortStableFunc(headers, func(a, b model.TraceHeader) int { return query.GetCursor(&a).Compare(query.GetCursor(&b)) })
+	headers = slices.CompactFunc(headers, func(a, b model.TraceHeader) bool { return a.TraceID == b.TraceID })
+	return headers[:min(len(headers), query.Limit)], nil
 }
 
 func (r *replica) getEndPosition(context.Context, struct{}) (int64, error) {

@@ -21,9 +21,6 @@ const (
 	sampleSize = 64 << 10
 	// minSampleSize candidates of a shard are read whatever the timeout, so that an overloaded node still gives an estimate.
 	minSampleSize = 32
-	// aggregationBytes is the memory that an aggregation reserves on one shard. Full tables and samples take several times that,
-	// but need so many traces that few shards of a node have them at once.
-	aggregationBytes = 4 << 20
 )
 
 // AggregateKind says what an aggregation counts.
@@ -99,12 +96,8 @@ func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRe
 	if err != nil {
 		return result, err
 	}
-	release, err := e.reserveMemory(ctx, aggregationBytes)
-	if err != nil {
-		return result, err
-	}
-	defer release()
-	s := &scan{engine: e, shard: shard, plan: p, visitsAll: request.Kind == aggregateBaseline}
+	s := &scan{engine: e, shard: shard, plan: p, visitsAll: request.Kind == aggregateBaseline, countBytes: cells.countBytes, memory: memoryAccount{limits: e.budget}}
+	defer s.memory.release()
 	s.visit = func(trace *scannedTrace) error {
 		cells.weight = float64(trace.getWeight())
 		result.IsWeighted = result.IsWeighted || cells.weight > 1
@@ -116,7 +109,9 @@ func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRe
 		selection.Queries = []*traceql.Query{everySpan}
 	}
 	sampleRate := 0.0
-	for order := (sampleOrder{engine: e, shard: shard, selection: &selection}); sampleRate < 1; {
+	order := sampleOrder{shard: shard, selection: &selection, memory: memoryAccount{limits: e.budget}}
+	defer order.memory.release()
+	for sampleRate < 1 {
 		sample, err := order.listNextSample(ctx)
 		if err != nil {
 			return result, err
@@ -144,7 +139,7 @@ func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRe
 
 // sampleOrder lists the candidates of a shard in the order of a hash of their IDs, so every prefix is a uniform sample of traces.
 type sampleOrder struct {
-	engine    *Engine
+	memory    memoryAccount
 	shard     Shard
 	selection *spanindex.Selection
 	// The last sample has the hashes from firstHash up to lastHash.
@@ -176,10 +171,13 @@ func (o *sampleOrder) listNextSample(ctx context.Context) ([]spanindex.Candidate
 		inner, candidates, err = parts[len(parts)-1].Load(ctx)
 		parts = append(parts[:len(parts)-1], inner...)
 		if err == nil && len(candidates) > 0 {
-			err = o.engine.budget.RunTask(ctx, func() error {
+			err = o.memory.limits.RunTask(ctx, func() error {
 				o.addCandidates(candidates)
 				return nil
 			})
+		}
+		if err == nil {
+			err = o.memory.growTo(ctx, len(o.sample)*bytesPerCandidate)
 		}
 	}
 	o.sortSample()

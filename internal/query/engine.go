@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,8 +19,6 @@ const (
 	// A batch has about spansPerBatch spans, which take a few milliseconds, and at most maxBatchSize traces.
 	spansPerBatch = 4096
 	maxBatchSize  = 256
-	// reservationTimeout is how long a query waits for memory before it fails.
-	reservationTimeout = 5 * time.Second
 )
 
 // Engine runs the queries of one node. It is safe for concurrent use.
@@ -40,12 +37,6 @@ func NewEngine(limits *budget.Budget) *Engine {
 	return &Engine{budget: limits, turns: make(chan struct{}, max(2, runtime.NumCPU()/2))}
 }
 
-func (e *Engine) reserveMemory(ctx context.Context, byteCount int64) (release func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
-	defer cancel()
-	return e.budget.Reserve(ctx, byteCount)
-}
-
 // scan is one query on one shard.
 type scan struct {
 	engine *Engine
@@ -60,7 +51,11 @@ type scan struct {
 	// visitsAll makes it receive the traces in which the queries select nothing too.
 	visitsAll bool
 
-	// mutex serializes the three functions, and guards the fields below.
+	// countBytes, unless it is nil, returns the size of what visit has collected.
+	countBytes func() int
+	memory     memoryAccount
+
+	// mutex serializes the functions above, and guards the fields below.
 	mutex      sync.Mutex
 	candidates []spanindex.Candidate // Those that no worker has taken.
 	batchSize  int
@@ -79,11 +74,24 @@ func (s *scan) readPrefix(ctx context.Context, candidates []spanindex.Candidate)
 				if hasRead, err := s.runTurn(ctx, scanner); !hasRead || err != nil {
 					return err
 				}
+				if err := s.reserveCollectedBytes(ctx); err != nil {
+					return err
+				}
 			}
 		})
 	}
 	err = workers.Wait()
 	return len(candidates) - len(s.candidates), err
+}
+
+func (s *scan) reserveCollectedBytes(ctx context.Context) error {
+	if s.countBytes == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	byteCount := s.countBytes()
+	s.mutex.Unlock()
+	return s.memory.growTo(ctx, byteCount)
 }
 
 // takeBatch returns up to maxCount of the next candidates, and consumes them. With 0 it only reports hasMore.
@@ -112,7 +120,7 @@ func (s *scan) runTurn(ctx context.Context, scanner *traceScanner) (hasRead bool
 	if !hasMore {
 		return false, nil
 	}
-	release, err := s.engine.reserveMemory(ctx, store.SearchReadBytes)
+	release, err := reserveMemory(ctx, s.engine.budget, store.SearchReadBytes)
 	if err != nil {
 		return false, err
 	}

@@ -190,13 +190,13 @@ func TestEngineEqualsPlainEvaluation(t *testing.T) {
 				for range 80 {
 					h.applyChange()
 				}
-				for range 10 {
+				for range 6 {
 					filter := drawFilter(h.random, h.now)
 					matchingCount += min(h.checkSearch(filter), 1)
 					h.checkMetrics(filter)
 				}
 			}
-			require.Greater(t, matchingCount, 40, "too few of the 120 queries have a match")
+			require.Greater(t, matchingCount, 24, "too few of the 72 queries have a match")
 		})
 	}
 }

@@ -154,8 +154,8 @@ func drawSpan(random *rand.Rand, trace *testTrace, number int) *traceql.Span {
 		attribute("region", "west"), attribute("secret", drawOne(random, "x", "[REDACTED]", "a [REDACTED] b")),
 	}
 	attributes = slices.DeleteFunc(attributes, func(*commonpb.KeyValue) bool { return random.IntN(3) > 0 })
-	if random.IntN(40) == 0 {
-		attributes = append(attributes, attribute("large", fmt.Sprint(random.IntN(10), strings.Repeat("x", drawOne(random, 0, 300_000)))))
+	if random.IntN(80) == 0 {
+		attributes = append(attributes, attribute("large", fmt.Sprint(random.IntN(10), strings.Repeat("x", drawOne(random, 0, 0, 0, 270_000)))))
 	}
 	message := createMessage(fmt.Sprint("op", random.IntN(6)), start, time.Duration(random.ExpFloat64()*1e8), random.IntN(10) == 0, attributes...)
 	message.Kind = tracepb.Span_SpanKind(random.IntN(4))

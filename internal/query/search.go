@@ -116,7 +116,8 @@ func (e *Engine) Search(ctx context.Context, shard Shard, request SearchRequest)
 	if err != nil {
 		return SearchResult{}, err
 	}
-	s := &shardSearch{scan: scan{engine: e, shard: shard, plan: p}, request: &request, deadline: time.Now().Add(request.Timeout)}
+	s := &shardSearch{scan: scan{engine: e, shard: shard, plan: p, memory: memoryAccount{limits: e.budget}}, request: &request, deadline: time.Now().Add(request.Timeout)}
+	defer s.memory.release()
 	s.visit = s.addTrace
 	if request.Traces.SlowestFirst {
 		err = s.findSlowest(ctx)
@@ -129,7 +130,7 @@ func (e *Engine) Search(ctx context.Context, shard Shard, request SearchRequest)
 func (s *shardSearch) isFull() bool { return len(s.Matches) == s.request.Traces.Limit }
 
 func (s *shardSearch) findNewest(ctx context.Context) error {
-	stream := newCandidateStream(s.shard, s.plan.Selection, s.request.Traces.After)
+	stream := newCandidateStream(s.shard, s.plan.Selection, s.request.Traces.After, &s.memory)
 	isStarted := false // Every call reads some trace, so that a client which follows the pages gets to the end.
 	s.shouldStop = func(spanindex.Candidate) bool { return s.isFull() || isStarted && time.Now().After(s.deadline) }
 	for windowSize := min(s.request.Traces.Limit, workersPerShard); ; windowSize = min(4*windowSize, maxWindowSize) {
@@ -166,7 +167,7 @@ func (s *shardSearch) findSlowest(ctx context.Context) error {
 	s.shouldStop = func(next spanindex.Candidate) bool {
 		return isTooShort(next.MaxSpanDuration) || time.Now().After(s.deadline)
 	}
-	for stream := newCandidateStream(s.shard, s.plan.Selection, nil); !stream.isFinished(); {
+	for stream := newCandidateStream(s.shard, s.plan.Selection, nil, &s.memory); !stream.isFinished(); {
 		position := stream.position
 		window, err := stream.readCandidates(ctx, maxWindowSize, s.deadline, isTooShort)
 		if err != nil {

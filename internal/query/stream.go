@@ -52,6 +52,7 @@ func getCursorBefore(acceptedAt int64) model.Cursor {
 type candidateStream struct {
 	shard     Shard
 	selection spanindex.Selection
+	memory    *memoryAccount
 	// maxItemCount bounds items, which grows where the times of many parts overlap, as after a restore.
 	maxItemCount int
 	items        itemHeap
@@ -62,9 +63,9 @@ type candidateStream struct {
 }
 
 // newCandidateStream starts after the cursor after, which may be nil.
-func newCandidateStream(shard Shard, selection spanindex.Selection, after *model.Cursor) *candidateStream {
+func newCandidateStream(shard Shard, selection spanindex.Selection, after *model.Cursor, memory *memoryAccount) *candidateStream {
 	const maxItemCount = 128 << 10
-	s := &candidateStream{shard: shard, selection: selection, maxItemCount: maxItemCount, position: getCursorBefore(math.MaxInt64)}
+	s := &candidateStream{shard: shard, selection: selection, memory: memory, maxItemCount: maxItemCount, position: getCursorBefore(math.MaxInt64)}
 	if after != nil {
 		s.position = *after
 	}
@@ -107,6 +108,9 @@ func (s *candidateStream) readCandidates(
 			return nil, err
 		}
 		s.addItems(parts, loaded)
+		if err := s.memory.growTo(ctx, len(s.items)*bytesPerCandidate); err != nil {
+			return nil, err
+		}
 	}
 	return candidates, nil
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 	"github.com/dalmora-pay/retrace/internal/query/spanindex"
+	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
 
 // partShard has only parts.
@@ -46,7 +48,7 @@ func createOverlappingParts(partCount, partSize int) (shard *partShard, cursors 
 
 func TestStreamYieldsEachTraceOnceWithinItsMemory(t *testing.T) {
 	shard, expected := createOverlappingParts(40, 25)
-	stream := newCandidateStream(shard, spanindex.Selection{}, nil)
+	stream := newCandidateStream(shard, spanindex.Selection{}, nil, new(memoryAccount))
 	stream.maxItemCount = 100
 	var actual []model.Cursor
 	for !stream.isFinished() {
@@ -60,9 +62,32 @@ func TestStreamYieldsEachTraceOnceWithinItsMemory(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
+func TestStreamGivesATraceTheHighestBoundOfItsPages(t *testing.T) {
+	var candidates []spanindex.Candidate
+	for _, duration := range []time.Duration{1, 3, 2} {
+		candidates = append(candidates, spanindex.Candidate{TraceID: otlptest.NewTraceID(7), MaxSpanDuration: duration})
+	}
+	load := func(context.Context) ([]spanindex.Part, []spanindex.Candidate, error) { return nil, candidates, nil }
+	stream := newCandidateStream(&partShard{parts: []spanindex.Part{{Load: load}}}, spanindex.Selection{}, nil, new(memoryAccount))
+	actual, err := stream.readCandidates(t.Context(), 10, time.Now().Add(time.Hour), func(time.Duration) bool { return false })
+	require.NoError(t, err)
+	require.Equal(t, candidates[1:2], actual)
+}
+
+func TestSampleReservesItsMemory(t *testing.T) {
+	shard, _ := createOverlappingParts(10, 5000)
+	limits := budget.New(math.MaxInt32)
+	order := sampleOrder{shard: shard, memory: memoryAccount{limits: limits}}
+	_, err := order.listNextSample(t.Context())
+	require.NoError(t, err)
+	require.InDelta(t, 50_000*bytesPerCandidate, limits.GetUsage().ReservedBytes, reservationStep)
+	order.memory.release()
+	require.Zero(t, limits.GetUsage().ReservedBytes)
+}
+
 func TestSamplesCoverEachTraceOnce(t *testing.T) {
 	shard, expected := createOverlappingParts(60, 5000)
-	order := sampleOrder{engine: NewEngine(nil), shard: shard}
+	order := sampleOrder{shard: shard}
 	var actual []model.Cursor
 	sampleCount := 0
 	for ; order.getCoveredShare(nil) < 1; sampleCount++ {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxCellCount bounds the memory of an aggregation on one shard to about tableBytes.
+	// maxCellCount bounds the memory of an aggregation on one shard to about 16 MB, and more with quantiles.
 	maxCellCount = 50_000
 	// maxSentCellCount is how many of its most frequent cells a shard returns from a table that may drop rare ones.
 	maxSentCellCount = 5000
@@ -78,6 +78,13 @@ func (t *table) createCell(key []byte) *Cell {
 	}
 	t.cells[string(key)] = cell
 	return cell
+}
+
+func (t *table) countBytes() int {
+	if t.hasQuantiles {
+		return len(t.cells) * (bytesPerCell + bytesPerSketch)
+	}
+	return len(t.cells) * bytesPerCell
 }
 
 func newSketch() *ddsketch.DDSketch {

@@ -86,6 +86,12 @@ func TestQueriesOnSeveralNodes(t *testing.T) {
 	checkOutput(t, "list --trigger test --trigger refund --service gateway --service ledger --gap none"+url, ids[3].String())
 	checkOutput(t, "list --service gateway --service absent"+url, "No stored trace matches")
 	checkOutput(t, "list --gap suspected"+url, "No stored trace matches")
+	orphanID := submitTrace(t, cluster, buildTraces(newTraceID(), "mailer", testSpan{name: "send", id: 2, parentID: 1}))
+	testutil.WaitUntil(t, "a trace with an absent parent has a gap while it is collecting", func() bool {
+		page, err := coordinator.Client.ListTraces(t.Context(), client.Query{Gap: client.GapSuspected})
+		return err == nil && len(page.Traces) == 1 && page.Traces[0].TraceID == orphanID
+	})
+	findOnlyTrace(t, coordinator, client.Query{TraceQL: `{ .retrace.gap = "suspected" }`}, orphanID)
 	_, err := runRetrace(t, "list", "--url", coordinator.APIURL, "--query", "{ parent.name = 1 }")
 	require.ErrorContains(t, err, "column 3: the scope parent is not supported")
 
