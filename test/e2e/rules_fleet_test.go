@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -68,4 +69,27 @@ func TestWeightsOfStoredTracesSumToTheMatchesOfALimitedRule(t *testing.T) {
 		}
 		return nil
 	})
+	metrics, err := coordinator.GetMetrics(t.Context(), client.SpanQuery{TraceQL: "{} | count_over_time()", ReadTime: 10 * time.Second}, 0)
+	require.NoError(t, err)
+	require.Len(t, metrics.Series, 1)
+	require.EqualValues(t, matchCount, metrics.Series[0].Total.Value)
+}
+
+func TestRetainedClusterRulesSurviveATakeover(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1})
+	agent, path, rules := cluster.Agents[0], filepath.Join(t.TempDir(), "rules.yaml"), []string{"{name: failed, error: true}"}
+	applyRules := func(expectedMetricLine string) {
+		writeRules(t, path, rules...)
+		checkOutput(t, "admin settings set "+path+" --url "+cluster.Coordinators[0].APIURL)
+		testutil.WaitForSuccess(t, func() error { return checkMetricLine(t, agent, "", expectedMetricLine) })
+	}
+	applyRules("retrace_agent_rules 1")
+	for index := range 40 {
+		rules = append(rules, fmt.Sprintf("{name: slow-%d, latency_percentile: 99}", index))
+	}
+	applyRules("retrace_agent_settings_error 1")
+	require.NoError(t, agent.Upgrade(newWaitContext(t)))
+	require.NoError(t, checkMetricLine(t, agent, "", "retrace_agent_rules 1"))
+	requireTriggerName(t, cluster, sendFailedSpan(t, agent, "pay"), "failed", "pay")
 }
