@@ -17,6 +17,8 @@ const (
 	drainTimeout = 25 * time.Second
 	// deliveryTimeout ends the drain of a host whose pins are not released. It exceeds the 40 s in which a leader finishes a trace.
 	deliveryTimeout = 45 * time.Second
+	// outageTimeout replaces deliveryTimeout while the feed of a shard is missing. It covers an election and a change of gateway.
+	outageTimeout = 15 * time.Second
 	// pluginPollTimeout exceeds the interval at which a plug-in polls /api/v1/propagation.
 	pluginPollTimeout = 7 * time.Second
 	// leaveTimeout covers an election in the metadata group.
@@ -86,7 +88,7 @@ func (a *Agent) StartDrain() <-chan struct{} {
 // input waits beyond drainTimeout for as long as it delivers something in each deliveryTimeout.
 func waitUntilQuiet(ctx context.Context, getState func() drainState) error {
 	startedAt := time.Now()
-	progressAt := startedAt
+	progressAt, fedAt := startedAt, startedAt
 	state := getState()
 	for state.checkQuiet() != nil && wait.Sleep(ctx, pollInterval) {
 		previous := state
@@ -94,7 +96,11 @@ func waitUntilQuiet(ctx context.Context, getState func() drainState) error {
 		if state.countUndelivered() < previous.countUndelivered() {
 			progressAt = time.Now()
 		}
-		isDelivering := !state.hasInput() && state.countUndelivered() > 0 && time.Since(progressAt) < deliveryTimeout
+		if state.feedErr == nil {
+			fedAt = time.Now()
+		}
+		hasStalled := time.Since(progressAt) >= deliveryTimeout || min(time.Since(progressAt), time.Since(fedAt)) >= outageTimeout
+		isDelivering := !state.hasInput() && state.countUndelivered() > 0 && !hasStalled
 		if time.Since(startedAt) >= drainTimeout && !isDelivering {
 			break
 		}
