@@ -49,7 +49,9 @@ These are the minima of single runs on a busy machine. Six of the benchmark's ei
 - The benchmark sleeps for 5 ms between bursts, as a service does, and the caches are then cold: Python takes twice as long as in the tight loop. The generator alone costs 6 to 14% of the stock SDK.
 - In Node.js the profile is flat. The kernel has 23%, mostly `pwrite`, the checksum 6% and the encoder about 20%. Without any write, over OTLP, the ratio is still 0.53, so a native mapping alone would not reach a third.
 - In Python the rest is the interpreter: about 90 calls for each span, built-in ones included. A prototype in C halved the cost, but would need binary packages.
-- In a real service most of the tracing cost is the instrumentation's, which no transport changes.
+- In a real service most of the tracing cost is the instrumentation's, which no transport changes. Node.js gains nothing there. Four copies of a proxy with two spans a request, side by side at 200 requests/s,
+  took 503 µs untraced, 848 with the stock SDK, 888 with the queue and 905 with the plug-in over OTLP. The example's Node.js service cost more with the queue than with the stock SDK in two of three runs; the cause is not profiled.
+  The third run of that benchmark shared its cores with this proxy for a minute.
 
 ## Not built: a synchronous visit ID over OTLP
 
