@@ -34,6 +34,7 @@ func runConformanceSuite(t *testing.T, fixture backendFixture) {
 		"UncommittedSegmentsAreDeleted":     testUncommittedSegmentsAreDeleted,
 		"SlowLogReplayDeletesNothing":       testSlowLogReplayDeletesNothing,
 		"SmallWritesLeaveFewFiles":          testSmallWritesLeaveFewFiles,
+		"ReadPagesReturnsEveryPage":         testReadPagesReturnsEveryPageWithItsPredecessor,
 		"SearchMatchesReference":            testSearchMatchesReference,
 		"RetentionDeletesEverythingByAge":   testRetentionDeletesEverythingByAge,
 		"SizeCapExpiresTracesAsAWhole":      testSizeCapExpiresTracesAsAWhole,

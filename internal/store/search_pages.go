@@ -72,9 +72,14 @@ func (s *Shard) ReadPages(ctx context.Context, pack catalog.Pack, rows []table.R
 			pages = make([]SearchPage, len(rows))
 			return nil
 		}
-		reader := traceReader{packs: s.backend.NewReader(), state: state, withData: true}
-		defer reader.packs.Close()
-		traces, err := s.readFirstPages(ctx, &reader, pack, rows)
+		packs := &prefetchingReader{PackReader: s.backend.NewReader(), concurrency: s.backend.GetReadConcurrency()}
+		defer packs.Close()
+		locations := make([]index.Location, len(rows))
+		for rank, row := range rows {
+			locations[rank] = locateRow(pack, row)
+		}
+		packs.prefetch(ctx, state, locations)
+		traces, err := s.readFirstPages(ctx, &traceReader{packs: packs, state: state, withData: true}, pack, rows)
 		if err != nil {
 			return err
 		}
@@ -84,8 +89,7 @@ func (s *Shard) ReadPages(ctx context.Context, pack catalog.Pack, rows []table.R
 				pages[rank] = SearchPage{Revisions: append(page.Earlier, page.Revision), HasLostData: len(trace.payloadLosses) > 0}
 			}
 		}
-		headers := traceReader{packs: reader.packs, state: state} // It would overwrite the buffer of reader, which the last page aliases.
-		return s.setPredecessors(ctx, &headers, pack, rows[:len(pages)], pages)
+		return s.setPredecessors(ctx, packs, state, pack, rows[:len(pages)], pages)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read pages of pack %s of shard %s: %w", pack.ID, s.label, err)
@@ -131,21 +135,29 @@ func (s *Shard) readFirstPages(ctx context.Context, reader *traceReader, pack ca
 }
 
 // setPredecessors sets SearchPage.Predecessor. pages is parallel to rows.
-func (s *Shard) setPredecessors(ctx context.Context, reader *traceReader, pack catalog.Pack, rows []table.Row, pages []SearchPage) error {
+func (s *Shard) setPredecessors(
+	ctx context.Context, packs *prefetchingReader, state *catalog.Catalog, pack catalog.Pack, rows []table.Row, pages []SearchPage,
+) error {
 	ids := make([]model.TraceID, len(rows))
 	for rank, row := range rows {
 		ids[rank] = row.TraceID
 	}
-	histories, err := s.index.FindPages(reader.state, ids)
+	histories, err := s.index.FindPages(state, ids)
 	if err != nil {
 		return err
 	}
+	var ranks []int
+	var predecessors []index.Location
 	for rank, locations := range histories {
-		earlier := skipLocationsFrom(locations, locateRow(pack, rows[rank]).Position)
-		if len(earlier) == 0 {
-			continue
+		if earlier := skipLocationsFrom(locations, locateRow(pack, rows[rank]).Position); len(earlier) > 0 {
+			ranks = append(ranks, rank)
+			predecessors = append(predecessors, earlier[len(earlier)-1])
 		}
-		page, found, err := reader.readPage(ctx, ids[rank], earlier[len(earlier)-1])
+	}
+	packs.prefetch(ctx, state, predecessors)
+	reader := traceReader{packs: packs, state: state} // That of the pages would overwrite the buffer that the last one aliases.
+	for index, rank := range ranks {
+		page, found, err := reader.readPage(ctx, ids[rank], predecessors[index])
 		if err != nil {
 			return err
 		}

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"context"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/index"
 )
 
 func TestSearchedTracesHaveTheSortKeyOfTheirSnapshotAndTheCurrentStatus(t *testing.T) {
@@ -33,8 +36,8 @@ func TestSearchedTracesHaveTheSortKeyOfTheirSnapshotAndTheCurrentStatus(t *testi
 	}
 }
 
-func TestReadPagesReturnsEveryPageWithItsPredecessor(t *testing.T) {
-	cluster := startCluster(t, Config{}, func(*Node) {})
+func testReadPagesReturnsEveryPageWithItsPredecessor(t *testing.T, fixture backendFixture) {
+	cluster := startCluster(t, fixture.config, func(*Node) {})
 	small, large := newTraceGenerator(5000), newTraceGenerator(SearchReadBytes/hostsPerTrace)
 	expected := small.generateTraces(10)
 	expected = append(expected, large.generateNextRevision(expected[3].Header), small.generateNextRevision(expected[4].Header))
@@ -65,4 +68,28 @@ func TestReadPagesReturnsEveryPageWithItsPredecessor(t *testing.T) {
 	}
 	require.Equal(t, len(expected), count)
 	require.Positive(t, lazyCount)
+}
+
+func TestRemotePagesOfASegmentShareOneOfSeveralConcurrentRequests(t *testing.T) {
+	const segmentCount = 4
+	cluster := startCluster(t, Config{DisableErasureCoding: true}, func(*Node) {})
+	cluster.storeSegments(10, newTraceGenerator(10).generateTraces(10*segmentCount)...)
+	shard := cluster.getLeaderShard()
+	state := shard.GetCatalog()
+	rows, err := shard.ListPages(t.Context(), state.Open)
+	require.NoError(t, err)
+	var locations []index.Location
+	for _, row := range rows {
+		locations = append(locations, locateRow(state.Open, row))
+	}
+	remote := &barrierPackReader{PackReader: shard.backend.NewReader(), concurrency: segmentCount, released: make(chan struct{})}
+	packs := &prefetchingReader{PackReader: remote, concurrency: segmentCount}
+	defer packs.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	packs.prefetch(ctx, state, locations)
+	traces, err := shard.readFirstPages(ctx, &traceReader{packs: packs, state: state, withData: true}, state.Open, rows)
+	require.NoError(t, err)
+	require.Len(t, traces, 10*segmentCount)
+	require.EqualValues(t, segmentCount, remote.readCount.Load())
 }
