@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,12 @@ func TestSlowestFirstPagesListEachTraceOnceWhileDurationsChange(t *testing.T) {
 	for {
 		page, err := shard.Search(t.Context(), query)
 		require.NoError(t, err)
+		for _, found := range page { // The status is the current one, and the other fields are those of the snapshot.
+			hasSameID := func(header model.TraceHeader) bool { return header.TraceID == found.TraceID }
+			current := searchReference(latest, model.Query{})
+			source, target := &current[slices.IndexFunc(current, hasSameID)], &expected[slices.IndexFunc(expected, hasSameID)]
+			target.Status, target.ConfirmedLoss = source.Status, source.ConfirmedLoss
+		}
 		if actual = append(actual, page...); len(page) < query.Limit {
 			break
 		}
@@ -26,11 +33,6 @@ func TestSlowestFirstPagesListEachTraceOnceWhileDurationsChange(t *testing.T) {
 			latest[index] = generator.generateNextRevision(latest[index].Header)
 		}
 		cluster.storeSegments(20, latest...)
-	}
-	for _, headers := range [][]model.TraceHeader{expected, actual} {
-		for index := range headers { // These are current.
-			headers[index].Status, headers[index].ConfirmedLoss = 0, false
-		}
 	}
 	require.ElementsMatch(t, expected, actual)
 }

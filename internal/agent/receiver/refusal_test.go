@@ -17,6 +17,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
@@ -53,15 +54,17 @@ func TestOversizedRequestIsALossEvenIfItsPrefixHasNoTraceID(t *testing.T) {
 	padding := strings.Repeat("x", MaxRequestBytes)
 	for _, test := range []struct {
 		contentType, body string
-		isLoss            bool
+		isHostLoss        bool
+		expectedIDs       []model.TraceID
 	}{
-		{contentTypeJSON, `{"resourceSpans":[{"schemaUrl":"` + padding, true},
-		{contentTypeProtobuf, string(otlptest.NewRequest(padding, otlptest.Marshal(otlptest.NewSpan(1, "name")))), true},
-		{contentTypeJSON, `{"other":"` + padding, false},
+		{contentTypeJSON, `{"resourceSpans":[{"schemaUrl":"` + padding, true, nil},
+		{contentTypeProtobuf, string(otlptest.NewRequest(padding, otlptest.Marshal(otlptest.NewSpan(1, "name")))), false, []model.TraceID{otlptest.NewTraceID(1)}},
+		{contentTypeJSON, `{"other":"` + padding, false, nil},
 	} {
-		sink := new(recordingSink)
+		sink := new(refusalSink)
 		require.Equal(t, http.StatusRequestEntityTooLarge, postBody(sink, test.contentType, "", strings.NewReader(test.body)).Code)
-		require.Equal(t, test.isLoss, sink.HostLoss || sink.IsRefused, "%q", test.body[:20])
+		require.Equal(t, test.isHostLoss, sink.HostLoss, "%q", test.body[:20])
+		require.Subset(t, sink.refusedIDs, test.expectedIDs, "%q", test.body[:20])
 	}
 }
 

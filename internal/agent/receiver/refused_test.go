@@ -35,8 +35,8 @@ func (sink *refusalSink) MarkRefused(ids []model.TraceID) error {
 	return nil
 }
 
-func (sink *recordingSink) MarkRefused([]model.TraceID) error {
-	sink.update(func() { sink.IsRefused = true })
+func (sink *recordingSink) MarkRefused(ids []model.TraceID) error {
+	sink.update(func() { sink.IsRefused = sink.IsRefused || len(ids) > 0 })
 	return nil
 }
 
