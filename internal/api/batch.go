@@ -30,7 +30,7 @@ func (e endpoints) getTraceBatch(writer http.ResponseWriter, request *http.Reque
 	stream, isInRecord := e.newStream(writer, request, batchContentType), false
 	version := byte(min(max(batch.FormatVersion, client.DefaultBatchFormatVersion), client.BatchFormatVersion))
 	stream.WriteByte(version)
-	err := e.forEachTrace(request.Context(), batch.TraceIDs, func(trace *client.Trace, spans *assembly.Assembler) error {
+	err := e.forEachTrace(request, batch.TraceIDs, func(trace *client.Trace, spans *assembly.Assembler) error {
 		if trace == nil {
 			stream.Write(client.AppendBatchRecord(stream.AvailableBuffer(), version, nil))
 			return nil

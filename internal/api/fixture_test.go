@@ -206,3 +206,5 @@ func checkResponse(t *testing.T, url string, expectedStatus int, expectedParts .
 		}
 	}
 }
+
+func (*fakeBackend) PromoteTraces(context.Context, []model.TraceID) {}

@@ -123,7 +123,7 @@ func (e endpoints) searchJaegerTraces(request *http.Request, data *jsonList) err
 		return err
 	}
 	for {
-		err := e.forEachTrace(request.Context(), ids, func(trace *client.Trace, spans *assembly.Assembler) error {
+		err := e.forEachTrace(request, ids, func(trace *client.Trace, spans *assembly.Assembler) error {
 			if trace == nil { // It was deleted or expired after the search.
 				return nil
 			}

@@ -133,7 +133,7 @@ func (e endpoints) searchJaegerV3Traces(writer http.ResponseWriter, request *htt
 	if len(ids) == 0 {
 		return newNotFoundError("No traces found") // Clients expect this status and text from Jaeger.
 	}
-	return e.writeJaegerV3Traces(writer, request, func(visit traceVisitor) error { return e.forEachTrace(request.Context(), ids, visit) })
+	return e.writeJaegerV3Traces(writer, request, func(visit traceVisitor) error { return e.forEachTrace(request, ids, visit) })
 }
 
 // jaegerSummary is TraceSummary of api_v3.

@@ -32,6 +32,8 @@ type Backend interface {
 	SubmitTrigger(ctx context.Context, request model.TriggerRequest) model.Outcome
 	// ForEachTrace calls visit in the order of ids, and returns its first error.
 	ForEachTrace(ctx context.Context, ids []model.TraceID, visit func(model.TraceID, model.StoredTrace) error) error
+	// PromoteTraces hastens the deferred traces among ids, and waits a few seconds for them.
+	PromoteTraces(ctx context.Context, ids []model.TraceID)
 	Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error)
 	// ListEndPositions returns the current value for model.Query.EndPositions.
 	ListEndPositions(ctx context.Context) ([]int64, error)

@@ -2,11 +2,13 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
@@ -140,17 +142,35 @@ func (s *responseStream) convertChunks(forEachChunk chunkSource, convert func(pr
 // traceVisitor receives a trace without its spans, and the Assembler that yields them.
 type traceVisitor func(*client.Trace, *assembly.Assembler) error
 
-// forEachTrace calls visit in the order of ids, with nil for an unknown trace.
-func (e endpoints) forEachTrace(ctx context.Context, ids []model.TraceID, visit traceVisitor) error {
+var errDeferred = errors.New("the trace is deferred")
+
+// forEachTrace calls visit in the order of ids, with nil for an unknown trace. At the first deferred trace it promotes that and the
+// following ones, unless the request has promote=false.
+func (e endpoints) forEachTrace(request *http.Request, ids []model.TraceID, visit traceVisitor) error {
+	mayPromote, err := strconv.ParseBool(cmp.Or(request.URL.Query().Get("promote"), "true"))
+	if err != nil {
+		return newInvalidError("promote is %q, expected true or false", request.URL.Query().Get("promote"))
+	}
 	var assembler assembly.Assembler
-	return e.Backend.ForEachTrace(ctx, ids, func(id model.TraceID, stored model.StoredTrace) error {
+	ctx, visitedCount := request.Context(), 0
+	visitStored := func(id model.TraceID, stored model.StoredTrace) error {
+		if stored.IsDeferred && mayPromote {
+			return errDeferred
+		}
 		defer assembler.Reset()
 		trace, err := assembler.Describe(ctx, id, stored)
 		if err != nil {
 			return err
 		}
+		visitedCount++
 		return visit(trace, &assembler)
-	})
+	}
+	if err := e.Backend.ForEachTrace(ctx, ids, visitStored); !errors.Is(err, errDeferred) {
+		return err
+	}
+	ids, mayPromote = ids[visitedCount:], false
+	e.Backend.PromoteTraces(ctx, ids)
+	return e.Backend.ForEachTrace(ctx, ids, visitStored)
 }
 
 // visitTrace reads the trace that the path parameter trace_id names.
@@ -160,7 +180,7 @@ func (e endpoints) visitTrace(request *http.Request, visit traceVisitor) error {
 		return newInvalidError("%v", err)
 	}
 	auditTraces(request, "", []model.TraceID{id})
-	return e.forEachTrace(request.Context(), []model.TraceID{id}, func(trace *client.Trace, spans *assembly.Assembler) error {
+	return e.forEachTrace(request, []model.TraceID{id}, func(trace *client.Trace, spans *assembly.Assembler) error {
 		if trace == nil {
 			return newNotFoundError("trace %s has no accepted trigger, was deleted, or retention expired it", id)
 		}

@@ -56,6 +56,9 @@ func printByteProgress(ctx context.Context, output io.Writer, progress *backup.P
 
 func newBackupCommand() (command *cobra.Command) {
 	command = newClientCommand("backup DIRECTORY", "Create or update a backup of all stored traces", func(ctx context.Context, s *session) error {
+		if err := waitForBacklog(ctx, s.client, command.ErrOrStderr()); err != nil {
+			return err
+		}
 		var progress backup.Progress
 		stop := printByteProgress(ctx, command.ErrOrStderr(), &progress)
 		result, err := backup.Create(ctx, s.client, s.arguments[0], &progress)

@@ -165,6 +165,9 @@ func selectByQuery(ctx context.Context, apiClient *client.Client, query client.Q
 	if s.filter, err = parseAttributeFilter(query.Attributes); err != nil {
 		return nil, nil, err
 	}
+	if err := waitForBacklog(ctx, apiClient, progressOutput); err != nil {
+		return nil, nil, err
+	}
 	err = forEachPage(ctx, apiClient, query, func(page client.Page) {
 		for _, trace := range page.Traces {
 			s.levels[trace.TraceID] = matchCertain

@@ -45,6 +45,7 @@ type forwardedRequest[Request any] struct {
 
 func (n *Node) registerPeerHandlers(mux *http.ServeMux) {
 	triggerOperation.register(n, mux)
+	promotionOperation.register(n, mux)
 	lookupOperation.register(n, mux)
 	locateOperation.register(n, mux)
 	mux.HandleFunc(partsPath, n.serveParts)

@@ -82,6 +82,11 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 		Impact: "Their traces survive fewer faults, and one with too few intact fragments or a damaged object cannot be read.",
 		Remedy: "Start all coordinators and wait for the repair. If this lasts, read the leader's log. For fragments or objects that are gone, see `retrace admin force-recovery`.",
 	}, {
+		Severity: model.HealthDegraded, Code: "traces_deferred",
+		Cause:  describeMatches("Shards whose deferred traces need over 2 s", status.Shards, func(s model.ShardStatus) (any, bool) { return s.Shard, s.DrainSeconds > 2 }),
+		Impact: "Those traces exist only on their hosts until they are collected. A host that fails before then loses its spans of them.",
+		Remedy: "Wait for the backlog to drain. If it keeps growing, limit the busiest name in the setting trigger_limits, or add coordinators.",
+	}, {
 		Severity: model.HealthDegraded, Code: "triggers_refused",
 		Cause: describeMatches("Trigger names with refusals in the last 10 s", status.Triggers,
 			func(counts model.TriggerCounts) (any, bool) { return counts.Name, counts.RefusedPerSecond > 0 }),

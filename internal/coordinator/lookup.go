@@ -71,7 +71,7 @@ func (r *replica) getTraces(ids []model.TraceID, lookUpRevisions func() ([][]mod
 	states := make([]status.State, len(ids))
 	for i, id := range ids {
 		if states[i] = r.GetTraceState(id); !r.store.IsDeleted(id) {
-			traces[i].Pending = states[i].Triggers
+			traces[i].Pending, traces[i].IsDeferred = states[i].Triggers, states[i].IsDeferred
 		}
 	}
 	revisions, err := lookUpRevisions()

@@ -54,6 +54,11 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 		leader.HandleApplied(index, &r.command)
 	}
 	if leader != nil || r.group.GetStatus().Ready { // A replica that is catching up applies faster than the shard ever worked.
+		for index := range r.command.Submissions {
+			if r.command.Submissions[index].Deferral == shard.Deferred {
+				triggerCount--
+			}
+		}
 		r.throughput.AddTriggers(time.Now(), triggerCount)
 	}
 }

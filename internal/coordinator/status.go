@@ -54,6 +54,7 @@ func (n *Node) getNodeStatus(context.Context, struct{}) (*nodeStatus, error) {
 			status.LedShards = append(status.LedShards, model.ShardStatus{
 				Shard: replica.shardIndex, Leader: n.cluster.GetSelf().Name, Term: leader.term, Replicas: names,
 				PendingCount: replica.CountPending() + leader.CountUnsettled(), Load: leader.GetLoad(), StorageFull: !replica.store.HasCapacity(),
+				DeferredCount: replica.CountDeferred(), DrainSeconds: leader.GetDrainTime().Seconds(),
 				DegradedBytes: replica.store.CountDegradedBytes(),
 			})
 		}

@@ -14,15 +14,13 @@ type clientTrigger struct {
 	Receiver string
 }
 
-var triggerOperation = shardOperation[clientTrigger, model.Outcome]{
-	path: "/shard/v1/trigger",
-	prepare: func(r *replica, _ context.Context) error {
-		if r.leadership.Load() == nil {
-			return raftgroup.ErrNotLeader
-		}
-		return nil
-	},
-	serve: (*replica).submitTrigger,
+var triggerOperation = shardOperation[clientTrigger, model.Outcome]{"/shard/v1/trigger", (*replica).checkLeadership, (*replica).submitTrigger}
+
+func (r *replica) checkLeadership(context.Context) error {
+	if r.leadership.Load() == nil {
+		return raftgroup.ErrNotLeader
+	}
+	return nil
 }
 
 func (r *replica) submitTrigger(ctx context.Context, trigger clientTrigger) (model.Outcome, error) {

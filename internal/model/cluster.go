@@ -69,7 +69,10 @@ type ShardStatus struct {
 	Term         uint64   `json:"term"`
 	Replicas     []string `json:"replicas"`
 	PendingCount int      `json:"pending_count"`
-	// Load is the backlog relative to its limit. Refusals start at 1.
+	// DeferredCount is the part of PendingCount that waits on its hosts, and DrainSeconds the expected time for it.
+	DeferredCount int     `json:"deferred_count"`
+	DrainSeconds  float64 `json:"drain_s"`
+	// Load is the backlog relative to its limit. Deferrals or refusals start at 1.
 	Load float64 `json:"load"`
 	// StorageFull says that the shard refuses all triggers for lack of space.
 	StorageFull bool `json:"storage_full"`
@@ -107,4 +110,12 @@ type TriggerCounts struct {
 	// The rates are averages of about the last 10 s.
 	AcceptedPerSecond float64 `json:"accepted_per_s"`
 	RefusedPerSecond  float64 `json:"refused_per_s"`
+}
+
+// GetBacklog returns the count of deferred traces, and the expected time until all are collected.
+func (s *ClusterStatus) GetBacklog() (count int, drainTime time.Duration) {
+	for _, shard := range s.Shards {
+		count, drainTime = count+shard.DeferredCount, max(drainTime, time.Duration(shard.DrainSeconds*float64(time.Second)))
+	}
+	return count, drainTime
 }

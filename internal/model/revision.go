@@ -110,6 +110,8 @@ type Revision struct {
 type StoredTrace struct {
 	// Pending lists the accepted triggers that no revision may have yet.
 	Pending []Trigger
+	// IsDeferred says that the collection for those triggers has not been granted.
+	IsDeferred bool
 	// Revisions is in commit order and starts with a revision numbered 1. Package status has judged the last one.
 	Revisions []Revision
 }

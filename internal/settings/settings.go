@@ -12,6 +12,9 @@ import (
 	"time"
 )
 
+// An agent asks for the grant of a pin after maxMaxDeferral.
+const defaultMaxDeferral, maxMaxDeferral = 10 * time.Minute, 30 * time.Minute
+
 // DefaultExportWait covers the 5 s batch delay of stock SDKs.
 const DefaultExportWait = 6 * time.Second
 
@@ -21,6 +24,8 @@ type Settings struct {
 	ExternalDestinations []Destination `json:"external_destinations"` // In addition to the built-in ones.
 	EdgeServices         []string      `json:"edge_services"`
 	ExportWait           Duration      `json:"export_wait"`
+	// MaxDeferral is the longest expected time to drain the deferred traces. Zero refuses a trigger in place of deferring it.
+	MaxDeferral Duration `json:"max_deferral"`
 	// Rules is the list of a rule file. GetRuleFile returns it in the form that the agent parses.
 	Rules             json.RawMessage `json:"rules"`
 	Redaction         Redaction       `json:"redaction"`
@@ -66,7 +71,7 @@ func (d *Duration) UnmarshalText(text []byte) error {
 // NewDefault returns the settings of a cluster that was never updated.
 func NewDefault() *Settings {
 	return &Settings{
-		ExternalDestinations: []Destination{}, EdgeServices: []string{}, ExportWait: Duration(DefaultExportWait),
+		ExternalDestinations: []Destination{}, EdgeServices: []string{}, ExportWait: Duration(DefaultExportWait), MaxDeferral: Duration(defaultMaxDeferral),
 		Rules: json.RawMessage("[]"), Redaction: Redaction{Keys: []string{}, Patterns: []string{}},
 		IndexedAttributes: []string{}, TriggerLimits: map[string]float64{},
 	}

@@ -45,7 +45,8 @@ func ParseUpdate(text []byte, validators Validators) (Update, error) {
 		revisionKey:             parseRevision,
 		"external_destinations": parseDestinations,
 		"edge_services":         func(node *yaml.Node) (any, error) { return parseStrings(node, nameSeparators) },
-		"export_wait":           parseExportWait,
+		"export_wait":           func(node *yaml.Node) (any, error) { return parseDuration(node, model.MaxExportWait) },
+		"max_deferral":          func(node *yaml.Node) (any, error) { return parseDuration(node, maxMaxDeferral) },
 		"rules":                 validators.parseRules,
 		"redaction":             validators.parseRedaction,
 		"indexed_attributes":    parseIndexedAttributes,
@@ -151,10 +152,10 @@ func parseDestinationText(node *yaml.Node) (destinations []Destination, err erro
 	return destinations, nil
 }
 
-func parseExportWait(node *yaml.Node) (any, error) {
+func parseDuration(node *yaml.Node, limit time.Duration) (any, error) {
 	wait, err := time.ParseDuration(strings.ReplaceAll(node.Value, " ", ""))
-	if err != nil || wait < 0 || wait > model.MaxExportWait {
-		return nil, newNodeError(node, "%q is not a duration with a unit from 0s to %s", node.Value, model.MaxExportWait)
+	if err != nil || wait < 0 || wait > limit {
+		return nil, newNodeError(node, "%q is not a duration with a unit from 0s to %s", node.Value, limit)
 	}
 	return Duration(wait), nil
 }

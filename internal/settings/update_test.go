@@ -43,7 +43,7 @@ trigger_limits: {risk_check: 1000, noisy: mute}
 func TestFormsOfOneDocumentGiveTheSameSettings(t *testing.T) {
 	const expected = `{"cluster_id":"","revision":1,
 		"external_destinations":["*.partner.example",{"topic":"audit"},{"attribute":"peer.service","equals":"fraud-api"}],
-		"edge_services":["web","mobile"],"export_wait":"10s",
+		"edge_services":["web","mobile"],"export_wait":"10s","max_deferral":"10m0s",
 		"rules":[{"name":"a","trace_id_ratio":0.5,"attribute":{"key":"code","equals":"05"}},
 			{"name":"b","dry_run":true,"trace_id_ratio":0.5,"attribute":{"key":"code","equals":"05"}}],
 		"redaction":{"keys":["password","card.cvv"],"patterns":["\\d{1,3} x"],"card_numbers":true},

@@ -84,8 +84,10 @@ func (c *collectionCluster) wrapBuffers(t *testing.T) {
 }
 
 type ringStatus struct {
-	HistorySeconds float64 `json:"history_s"`
-	Wrapped        bool    `json:"wrapped"`
+	HistorySeconds   float64 `json:"history_s"`
+	Wrapped          bool    `json:"wrapped"`
+	PinCount         int     `json:"pin_count"`
+	SettingsRevision uint64  `json:"settings_revision"`
 }
 
 func getRingStatus(t *testing.T, agent *localcluster.Node) (status ringStatus) {

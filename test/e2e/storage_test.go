@@ -125,12 +125,15 @@ func TestExportSurvivesOutageAndFailover(t *testing.T) {
 	})
 }
 
-func startS3Cluster(t *testing.T, coordinatorCount int) *localcluster.Cluster {
-	endpoint := testserver.StartS3(t).EndpointURL().String()
-	return startCluster(t, localcluster.Options{Coordinators: coordinatorCount, Shards: 3, CoordinatorFlags: []string{
+func listS3Flags(endpoint string) []string {
+	return []string{
 		"--store=s3", "--s3-endpoint=" + endpoint, "--s3-bucket=" + testserver.S3Bucket,
 		"--s3-access-key-id=" + testserver.S3AccessKeyID, "--s3-secret-access-key=" + testserver.S3SecretAccessKey,
-	}})
+	}
+}
+
+func startS3Cluster(t *testing.T, coordinatorCount int) *localcluster.Cluster {
+	return startCluster(t, localcluster.Options{Coordinators: coordinatorCount, Shards: 3, CoordinatorFlags: listS3Flags(testserver.StartS3(t).EndpointURL().String())})
 }
 
 func TestCoordinatorWithWrongS3SecretIsNotReadyAndAcceptsNoTrigger(t *testing.T) {

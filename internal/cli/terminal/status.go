@@ -18,6 +18,9 @@ func PrintStatus(output io.Writer, status model.ClusterStatus) error {
 	table := NewTable(output, "Cluster", cmp.Or(status.ClusterID, "not initialized: run 'retrace admin init'"))
 	table.AddRow("Version", status.ClusterVersion)
 	table.AddRow("State", status.Health)
+	if count, drainTime := status.GetBacklog(); count > 0 {
+		table.AddRow("Backlog", fmt.Sprintf("%d deferred traces, for about %s", count, drainTime.Round(time.Second)))
+	}
 	for _, problem := range status.Problems {
 		table.AddSection("Cause", problem.Cause)
 		table.AddRow("Impact", problem.Impact)
@@ -27,9 +30,9 @@ func PrintStatus(output io.Writer, status model.ClusterStatus) error {
 	for _, node := range status.Coordinators {
 		table.AddRow(node.Name, node.Address, cmp.Or(node.Zone, "-"), cmp.Or(node.Version, "-"), formatRevision(node.SettingsRevision, node.Reachable), describeCoordinator(node))
 	}
-	table.AddSection("SHARD", "LEADER", "TERM", "PENDING", "LOAD", "REPLICAS")
+	table.AddSection("SHARD", "LEADER", "TERM", "PENDING", "DEFERRED", "LOAD", "REPLICAS")
 	for _, shard := range status.Shards {
-		table.AddRow(shard.Shard, cmp.Or(shard.Leader, "none"), shard.Term, shard.PendingCount, formatShare(shard.Load), strings.Join(shard.Replicas, ", "))
+		table.AddRow(shard.Shard, cmp.Or(shard.Leader, "none"), shard.Term, shard.PendingCount, shard.DeferredCount, formatShare(shard.Load), strings.Join(shard.Replicas, ", "))
 	}
 	table.AddSection("HOST", "STATE", "HISTORY", "PINS", "PINNED", "PRESSURE", "VERSION", "SETTINGS", "LAST HEARD", "SERVICES")
 	for _, host := range status.Hosts {

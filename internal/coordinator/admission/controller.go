@@ -1,83 +1,79 @@
-// Package admission decides which triggers a shard leader proposes. It is pure: the caller passes the time and
-// serializes calls.
+// Package admission decides which triggers a shard leader collects at once, defers or refuses. It is pure: the caller passes the time
+// and serializes calls.
 //
-// There is no capacity setting. A shard's backlog is limited to the work that it recently finished in a target delay, which
-// absorbs bursts. In lasting overload a pacer also limits the rate, and holds the queueing delay at the leader and at the hosts
-// near a target. The load of a shard is the highest ratio of such a measure to its limit. The trigger name with the highest
-// admitted rate is refused from load 1, and a name with a rate near zero from load 2. Refusing the heaviest name first holds
-// the load near 1, keeps every stage busy, and converges to max-min fair shares. Services within a name are ordered in the same way.
+// There is no capacity setting. A trigger holds credit from its admission until its spans are committed, and the shards that a node leads
+// have equal parts of one window of credit. The window follows the rate at which they store. A trigger that gets no credit is deferred:
+// the hosts pin its trace, and send it when the leader grants it. A trigger is refused only if the hosts cannot pin it in time, or if the
+// backlog would take too long.
+//
+// Each decision compares a load with 2 minus the name's weight, which is 1 for the name with the highest admitted rate and near 0 for a
+// rare one. That holds the load near 1, and converges to max-min fair shares. Services within a name are ordered in the same way.
 package admission
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 const (
-	// targetDelay is the backlog of bytes, as time to clear it, at which the heaviest name is refused.
-	targetDelay = 1500 * time.Millisecond
-	// The latency is the time in the backlog that refusals cannot shorten, such as round trips and fsyncs. Its estimate is the
-	// lowest recent time in the backlog, up to maxLatency, and rises by the elapsed time over latencyRiseDivisor.
-	maxLatency         = 250 * time.Millisecond
-	latencyRiseDivisor = 10
-	// wakeupsPerTrace converts the scheduling delay to a queueing delay: a trace waits for a processor at each stage.
-	wakeupsPerTrace = 8
-	// minBacklogTraces is the backlog that never counts as queueing.
-	minBacklogTraces = 64
-	// A burst may add burstDelay at the peak rate, for the triggers that queue up during an election or a stall, but only
-	// burstHistoryShare of the hosts' history, because traces race the buffers until they are pinned.
-	burstDelay        = time.Second
-	burstHistoryShare = 0.25
-	// burstBudget is the integral of the queueing delay above targetQueueDelay, in square seconds, from which a backlog is no burst.
-	// A stall of burstDelay and an equally long recovery use 1. It is restored in burstDelay, after refusalTimeout with no refusal.
-	burstBudget    = 1.2
-	maxBurstWeight = 4
-	refusalTimeout = 500 * time.Millisecond
-	// A node that is short of CPU at minOverloadWeight times the stored rate has no burst allowance.
-	minOverloadWeight = 1.5
-	// A new leader repeats all pending traces at once, and agents repeat those of their triggers that had no answer. For
-	// inheritanceDuration, both add to the limits.
-	inheritanceDuration      = 10 * time.Second
-	repeatsPerInheritedTrace = 2
-	// A shard that has cleared nothing recently accepts this backlog. The limit grows from there with throughput.
-	initialBacklogTraces = 2048
-	initialBacklogBytes  = 32 << 20
+	// windowDuration times the peak stored rate is the window. It is twice the latency of a busy node, so that the rate can grow, and
+	// leaves a rare name half of the 2 s in which it should be stored.
+	windowDuration = time.Second
+	// The least window of a node with minWindowProcessors takes a step to 60,000 triggers/s on 21 nodes. A smaller node has its share.
+	minWindowTraces     = 4096
+	minWindowBytes      = 64 << 20
+	minWindowProcessors = 8
+	// minDrainShare of the least window per second is the drain rate that a shard expects while it stores nothing.
+	minDrainShare = 0.25
+	// backlogShare is the part of the window that deferred traces may fill.
+	backlogShare = 0.5
+	// promotionLoad is the load up to which a deferred trace is granted that a reader or a host asks for.
+	promotionLoad = 1.5
+	// maxUnstartedTriggers bounds the memory of a node's triggers that wait for the log or the event loop.
+	maxUnstartedTriggers = 1 << 18
 
-	// maxDelayLoad bounds the measures of delay, so that they admit each name with under half the rate of the heaviest.
-	maxDelayLoad = 1.5
-	// pressureThreshold is the pin pressure at which the heaviest name is refused. All are refused at twice that.
-	pressureThreshold = 0.4
+	// maxPacerLoad admits each name with under half the rate of the heaviest, however far the hosts lag.
+	maxPacerLoad = 1.5
+	// refusalTimeout is the time after a refusal in which the shard counts as refusing.
+	refusalTimeout = 500 * time.Millisecond
+	// The heaviest name is refused from the pin pressure minRefusedPressure, at which a host also asks for grants, and all names from
+	// maxAdmittedPressure.
+	minRefusedPressure, maxAdmittedPressure = 0.5, 0.9
 	// pressureChargeDuration is how long a pin on a host makes the trigger name answer for that host's pressure.
 	pressureChargeDuration = time.Second
 )
 
+// Decision is the result of Admit.
+type Decision uint8
+
+// The package comment describes the decisions.
+const (
+	DecisionCollect Decision = iota
+	DecisionDefer
+	DecisionRefuse
+)
+
 // Backlog is the work that a leader has admitted and not yet done.
 type Backlog struct {
-	// Traces counts those that wait for the log, a responsive agent's answer or data, or their earlier revisions. It
-	// excludes those that wait for a running request, the feed, a lagging host or a segment write.
-	Traces int
-	// Bytes is the pinned data that is not yet stored.
+	// CreditedTraces holds credit, and GrantedTraces is the part of it that was deferred.
+	CreditedTraces, GrantedTraces int
+	DeferredTraces                int
+	// UnstartedTriggers waits for the log or the event loop.
+	UnstartedTriggers int
+	// Bytes is the data that hosts have reported and that is not yet stored.
 	Bytes int64
-	// InboxDelay is the time for which the oldest unhandled message may have waited.
-	InboxDelay time.Duration
-	// SchedulingDelay is the time for which the node's goroutines wait for a processor.
-	SchedulingDelay time.Duration
 	// MemoryLoad is the heap that collection uses, relative to its share of the memory limit.
 	MemoryLoad float64
 	// HostLag is the time by which the hosts of most traces are behind the feed or their input.
 	HostLag time.Duration
-	// EvictionRate is the mean, over recent pins, of the share of its history that the host overwrites per second.
-	EvictionRate float64
-	// LeaderCount is the number of shards that the node leads.
-	LeaderCount int
+	// LeaderCount is the number of shards that the node leads, and ProcessorCount that of its processors.
+	LeaderCount, ProcessorCount int
+	// MaxDeferral is the setting max_deferral.
+	MaxDeferral time.Duration
 }
-
-// getFixedShare scales the fixed allowances, so that a node has those of at most two shards.
-func (b *Backlog) getFixedShare() float64 { return 2 / float64(max(b.LeaderCount, 2)) }
-
-// getProcessorWait covers the stages after the backlog too, which take most of the CPU time of a trace.
-func (b *Backlog) getProcessorWait() time.Duration { return wakeupsPerTrace * b.SchedulingDelay }
 
 // Controller holds the admission state of one shard leader for one term.
 type Controller struct {
@@ -85,38 +81,29 @@ type Controller struct {
 	updatedAt time.Duration
 	shares    shareTable
 
-	clearedRate, storedRate, byteRate rateHistory
-	traceLimit, byteLimit             float64
-	latency                           time.Duration
-	usedBurstShare                    float64
-
-	pacer           pacer
-	pacerCause      string        // The measure whose delay the pacer has.
-	refusingUntil   time.Duration // refusalTimeout after the last refusal.
-	inheritedTraces float64
-	inheritedAt     time.Duration
+	storedRate, byteRate                      rateHistory
+	windowTraces, windowBytes, drainPerSecond float64
 	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
 	bytesPerTrace float64
+
+	pacer         pacer
+	refusingUntil time.Duration // refusalTimeout after the last refusal.
 	refusalCause  string
 
 	grants          []model.Grant
 	grantsUpdatedAt time.Duration
 }
 
-// NewController returns the Controller of a leader that inherits pendingCount traces.
-func NewController(now time.Duration, throughput Throughput, pendingCount int) *Controller {
-	c := &Controller{
-		updatedAt: now, clearedRate: throughput.rate, storedRate: throughput.rate,
-		pacer:           pacer{meanPerSecond: throughput.rate.getPeakPerSecond(now), updatedAt: now},
-		inheritedTraces: float64(repeatsPerInheritedTrace * pendingCount), inheritedAt: now,
-	}
-	c.SetBacklog(now, Backlog{})
+// NewController returns the Controller of a new leader.
+func NewController(now time.Duration, throughput Throughput, backlog Backlog) *Controller {
+	c := &Controller{storedRate: throughput.rate, pacer: pacer{meanPerSecond: throughput.rate.getPeakPerSecond(now), updatedAt: now}}
+	c.SetBacklog(now, backlog)
 	return c
 }
 
-// Admit reports whether to propose a trigger, and if so adds it to the backlog. originPressure is the pin pressure of
-// the host that submitted it.
-func (c *Controller) Admit(now time.Duration, name, service string, originPressure float64) bool {
+// Admit decides on a trigger, and adds it to the backlog unless it is refused. originPressure is the pin pressure of the host that
+// submitted it.
+func (c *Controller) Admit(now time.Duration, name, service string, originPressure float64) Decision {
 	c.pacer.advanceTime(now)
 	nameShare := c.shares.getChild(name)
 	serviceShare := nameShare.getChild(service)
@@ -124,19 +111,44 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 	if now < nameShare.pressureExpiry {
 		pressure = max(pressure, nameShare.pressure)
 	}
-	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
-	if load, cause := c.findHighestLoad(pressure); load >= 2-weight {
+	maxLoad := 2 - c.shares.getRelativeUsage(nameShare)*(0.9+0.1*nameShare.getRelativeUsage(serviceShare))
+	isDeferred := c.getWindowLoad() >= maxLoad
+	load, cause := c.findHighestLoad(pressure, isDeferred)
+	if load >= maxLoad {
 		c.refusalCause, c.refusingUntil = cause, now+refusalTimeout
 		nameShare.grant.refusedCount++
-		return false
+		return DecisionRefuse
 	}
 	nameShare.grant.admittedCount++
 	c.shares.usage++
 	c.shares.chargeChild(nameShare)
 	nameShare.chargeChild(serviceShare)
 	c.pacer.addTrace()
-	c.backlog.Traces++
-	return true
+	c.backlog.UnstartedTriggers++
+	if isDeferred {
+		c.backlog.DeferredTraces++
+		return DecisionDefer
+	}
+	c.backlog.CreditedTraces++
+	return DecisionCollect
+}
+
+// CountGrantable returns how many deferred traces may be granted now, and how many if a reader or a host asks for them.
+func (c *Controller) CountGrantable() (backlogCount, promotedCount int) {
+	window, load := c.windowTraces, c.getWindowLoad()
+	if c.bytesPerTrace > 0 {
+		window = min(window, c.windowBytes/c.bytesPerTrace)
+	}
+	backlogCount = int(math.Ceil(min((1-load)*window, backlogShare*window-float64(c.backlog.GrantedTraces))))
+	if c.backlog.HostLag >= targetQueueDelay { // Pins come first on the hosts.
+		backlogCount = 0
+	}
+	return max(backlogCount, 0), max(int(math.Ceil((promotionLoad-load)*window)), 0)
+}
+
+// GetDrainTime returns the expected time for the deferred traces.
+func (c *Controller) GetDrainTime() time.Duration {
+	return time.Duration(float64(c.backlog.DeferredTraces) / c.drainPerSecond * float64(time.Second))
 }
 
 // ChargePressure records that a trace with this trigger name was pinned on a host with this pin pressure.
@@ -148,97 +160,61 @@ func (c *Controller) ChargePressure(now time.Duration, name string, pressure flo
 }
 
 // IsChargeable reports whether a host with this pin pressure can cause a refusal.
-func IsChargeable(pressure float64) bool { return pressure >= pressureThreshold }
+func IsChargeable(pressure float64) bool { return pressure >= minRefusedPressure }
 
-// RecordStored counts a committed segment, of which traceCount revisions have span data.
+// RecordStored counts the traces that have returned their credit, and the bytes of committed segments.
 func (c *Controller) RecordStored(now time.Duration, traceCount int, byteCount int64) {
 	const averagedTraceCount = 1000
 	c.storedRate.addAmount(now, float64(traceCount))
 	c.byteRate.addAmount(now, float64(byteCount))
-	c.bytesPerTrace = (c.bytesPerTrace*averagedTraceCount + float64(byteCount)) / float64(averagedTraceCount+traceCount)
+	c.bytesPerTrace = min((c.bytesPerTrace*averagedTraceCount+float64(byteCount))/float64(averagedTraceCount+traceCount), c.windowBytes*backlogShare)
 }
 
-// SetBacklog replaces the backlog with a measurement. What has left the backlog counts as cleared.
+// SetBacklog replaces the backlog with a measurement.
 func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
-	c.clearedRate.addAmount(now, float64(c.backlog.Traces-backlog.Traces))
-	if c.backlog = backlog; now-c.inheritedAt >= inheritanceDuration {
-		c.inheritedTraces = 0
-	}
-	// The mean alone is too low while the rate rises, and while the traces of a past storm store late spans.
-	perSecond := max(c.pacer.meanPerSecond, c.clearedRate.getRecentPerSecond(now), c.storedRate.getRecentPerSecond(now), 1)
-	queueDelay := c.measureQueueDelay(now, perSecond)
-	c.chargeBurstBudget(now, queueDelay, perSecond)
-	c.updateTraceLimit(now)
-	c.updatePacer(now, queueDelay)
-	storableBytes := max(c.byteRate.getPeakPerSecond(now)*targetDelay.Seconds(), c.inheritedTraces*c.bytesPerTrace)
-	c.byteLimit = initialBacklogBytes*backlog.getFixedShare() + storableBytes
+	backlog.LeaderCount = max(backlog.LeaderCount, 1)
+	c.backlog, c.updatedAt = backlog, now
+	share := float64(min(cmp.Or(backlog.ProcessorCount, minWindowProcessors), minWindowProcessors)) / minWindowProcessors / float64(backlog.LeaderCount)
+	peakPerSecond := c.storedRate.getPeakPerSecond(now)
+	c.windowTraces = max(share*minWindowTraces, peakPerSecond*windowDuration.Seconds())
+	c.windowBytes = max(share*minWindowBytes, c.byteRate.getPeakPerSecond(now)*windowDuration.Seconds())
+	c.drainPerSecond = max(share*minWindowTraces*minDrainShare, peakPerSecond)
+	c.pacer.setDelay(now, backlog.HostLag, now < c.refusingUntil)
 	c.updateGrants(now)
 	c.shares.decayUntil(now)
-	c.updatedAt = now
 }
 
-// measureQueueDelay returns the time in the backlog, by Little's law, without the latency, or the wait for processors if that is
-// longer. It updates the estimate of the latency.
-func (c *Controller) measureQueueDelay(now time.Duration, perSecond float64) time.Duration {
-	traces := max(float64(c.backlog.Traces-minBacklogTraces)-c.inheritedTraces, 0)
-	backlogTime := time.Duration(traces / perSecond * float64(time.Second))
-	c.latency = min(c.latency+(now-c.updatedAt)/latencyRiseDivisor, backlogTime, maxLatency)
-	if c.backlog.InboxDelay >= targetQueueDelay/2 { // The node is short of CPU.
-		c.latency = 0
-	}
-	return max(backlogTime-c.latency, c.backlog.getProcessorWait())
-}
-
-// chargeBurstBudget charges more at a rate that the shard has not stored yet. Most of a trace's cost comes after it has left
-// the backlog, so that rate may already be a multiple of the capacity.
-func (c *Controller) chargeBurstBudget(now, queueDelay time.Duration, perSecond float64) {
-	if elapsed := (now - c.updatedAt).Seconds(); queueDelay > targetQueueDelay {
-		weight := min(max(perSecond/c.storedRate.getPeakPerSecond(now), 1), maxBurstWeight)
-		c.usedBurstShare = min(c.usedBurstShare+weight*elapsed*queueDelay.Seconds()/burstBudget, 1)
-		if weight >= minOverloadWeight && c.backlog.getProcessorWait() > targetQueueDelay {
-			c.usedBurstShare = 1
-		}
-	} else if now >= c.refusingUntil {
-		c.usedBurstShare = max(c.usedBurstShare-elapsed/burstDelay.Seconds(), 0)
-	}
-}
-
-func (c *Controller) updateTraceLimit(now time.Duration) {
-	perSecond, burstSeconds := c.clearedRate.getPeakPerSecond(now), min(burstDelay.Seconds(), burstHistoryShare/c.backlog.EvictionRate)
-	c.traceLimit = c.inheritedTraces + perSecond*targetQueueDelay.Seconds() + max(initialBacklogTraces*c.backlog.getFixedShare(), perSecond*burstSeconds)
-}
-
-// updatePacer passes the longer of the hosts' lag and the leader's queueing delay to the pacer. The latter counts once
-// burstBudget is used up. The hosts have no such budget, because an agent that lags loses input.
-func (c *Controller) updatePacer(now, delay time.Duration) {
-	if c.pacerCause = "traces"; c.usedBurstShare < 1 || c.backlog.HostLag > delay {
-		delay, c.pacerCause = c.backlog.HostLag, "host_lag"
-	}
-	c.pacer.setDelay(now, delay, now < c.refusingUntil)
-}
-
-// GetLoad returns the highest ratio of a backlog measure to its limit.
+// GetLoad returns the load of the window or, if that is higher, the load from which triggers are refused.
 func (c *Controller) GetLoad() float64 {
-	load, _ := c.findHighestLoad(0)
-	return load
+	load, _ := c.findHighestLoad(0, false)
+	return max(load, c.getWindowLoad())
 }
 
 // GetRefusalCause returns the measure that caused the last refusal.
 func (c *Controller) GetRefusalCause() string { return c.refusalCause }
 
-// findHighestLoad returns the result of GetLoad and the name of that measure.
-func (c *Controller) findHighestLoad(pressure float64) (load float64, cause string) {
-	traces := float64(c.backlog.Traces)
+func (c *Controller) getWindowLoad() float64 {
+	traces := float64(c.backlog.CreditedTraces)
+	return max(traces/c.windowTraces, max(float64(c.backlog.Bytes), traces*c.bytesPerTrace)/c.windowBytes, c.backlog.MemoryLoad)
+}
+
+// findHighestLoad returns the highest of the loads that refuse a trigger, and its name.
+func (c *Controller) findHighestLoad(pressure float64, isDeferred bool) (load float64, cause string) {
+	var deferralLoad float64
+	if isDeferred {
+		deferralLoad = 2
+		if c.backlog.MaxDeferral > 0 {
+			deferralLoad = c.GetDrainTime().Seconds() / c.backlog.MaxDeferral.Seconds()
+		}
+	}
 	for _, measure := range [...]struct {
 		name string
 		load float64
 	}{
-		{"traces", min(traces/c.traceLimit, maxDelayLoad)},
-		{"bytes", max(float64(c.backlog.Bytes), traces*c.bytesPerTrace) / c.byteLimit},
-		{"memory", c.backlog.MemoryLoad},
-		{"inbox_delay", min(c.backlog.InboxDelay.Seconds()/burstDelay.Seconds(), maxDelayLoad)},
-		{"pin_pressure", pressure / pressureThreshold},
-		{c.pacerCause, min(c.pacer.getLoad(), maxDelayLoad)},
+		{"max_deferral", deferralLoad},
+		{"uncommitted", float64(c.backlog.UnstartedTriggers*c.backlog.LeaderCount) / maxUnstartedTriggers},
+		{"pin_pressure", 1 + (pressure-minRefusedPressure)/(maxAdmittedPressure-minRefusedPressure)},
+		{"host_lag", min(c.pacer.getLoad(), maxPacerLoad)},
 	} {
 		if measure.load > load {
 			load, cause = measure.load, measure.name

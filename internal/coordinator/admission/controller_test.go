@@ -14,14 +14,29 @@ type flow struct {
 	perSecond     int
 }
 
-// shardModel is a queue that clears a fixed number of traces per second, which the controller is not told.
+// newRefusingController returns a Controller with a max_deferral of zero.
+func newRefusingController() *Controller { return NewController(0, Throughput{}, Backlog{}) }
+
+func (c *Controller) isAdmitted(now time.Duration, name string, originPressure float64) bool {
+	return c.Admit(now, name, "", originPressure) != DecisionRefuse
+}
+
+// shardModel is a queue that stores a fixed number of traces per second, which the controller is not told.
 type shardModel struct {
 	controller        *Controller
 	capacityPerSecond int
+	maxDeferral       time.Duration
 	now               time.Duration
-	queued            int
+	queue             []bool // Whether each trace with credit was deferred.
+	grantedCount      int
 	maxQueued         int
-	evictionRate      float64
+	deferredCount     int
+	deferredByName    map[string]int
+}
+
+func newShardModel(capacityPerSecond int, maxDeferral time.Duration) *shardModel {
+	controller := NewController(0, Throughput{}, Backlog{MaxDeferral: maxDeferral})
+	return &shardModel{controller: controller, capacityPerSecond: capacityPerSecond, maxDeferral: maxDeferral, deferredByName: map[string]int{}}
 }
 
 // run offers the flows for duration and returns the admitted rate of each.
@@ -32,20 +47,38 @@ func (m *shardModel) run(duration time.Duration, flows ...flow) []float64 {
 		m.now += time.Second / stepsPerSecond
 		for i, flow := range flows {
 			for range (step+1)*flow.perSecond/stepsPerSecond - step*flow.perSecond/stepsPerSecond {
-				if m.controller.Admit(m.now, flow.name, flow.service, 0) {
-					rates[i] += 1 / duration.Seconds()
-					m.queued++
+				switch m.controller.Admit(m.now, flow.name, flow.service, 0) {
+				case DecisionCollect:
+					m.queue = append(m.queue, false)
+				case DecisionDefer:
+					m.deferredCount++
+					m.deferredByName[flow.name]++
+				case DecisionRefuse:
+					continue
 				}
+				rates[i] += 1 / duration.Seconds()
 			}
 		}
-		m.maxQueued = max(m.maxQueued, m.queued)
-		if step%10 == 0 {
-			m.controller.RecordStored(m.now, min(m.queued, m.capacityPerSecond/100), 0)
-			m.queued = max(m.queued-m.capacityPerSecond/100, 0)
-			m.controller.SetBacklog(m.now, Backlog{Traces: m.queued, EvictionRate: m.evictionRate})
+		if m.maxQueued = max(m.maxQueued, len(m.queue)); step%10 == 0 {
+			m.storeTraces(min(len(m.queue), m.capacityPerSecond/100))
 		}
 	}
 	return rates
+}
+
+func (m *shardModel) storeTraces(count int) {
+	for _, wasDeferred := range m.queue[:count] {
+		if wasDeferred {
+			m.grantedCount--
+		}
+	}
+	m.queue = m.queue[count:]
+	m.controller.RecordStored(m.now, count, 0)
+	m.controller.SetBacklog(m.now, Backlog{CreditedTraces: len(m.queue), GrantedTraces: m.grantedCount, DeferredTraces: m.deferredCount, MaxDeferral: m.maxDeferral})
+	grantable, _ := m.controller.CountGrantable()
+	for range min(grantable, m.deferredCount) {
+		m.queue, m.grantedCount, m.deferredCount = append(m.queue, true), m.grantedCount+1, m.deferredCount-1
+	}
 }
 
 func checkRates(t *testing.T, actual []float64, expected ...float64) {
@@ -59,71 +92,106 @@ func checkRates(t *testing.T, actual []float64, expected ...float64) {
 
 func TestOverloadSharesCapacityMaxMinFairly(t *testing.T) {
 	for _, capacity := range []int{2_000, 40_000} {
-		shard := &shardModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: capacity}
+		shard := newShardModel(capacity, 0)
 		flows := []flow{{"storm", "", 10 * capacity}, {"error", "", 2 * capacity}, {"slow", "", capacity / 10}, {"rare", "", 1}}
 		shard.run(5*time.Second, flows...)
 		checkRates(t, shard.run(5*time.Second, flows...), 0.45*float64(capacity), 0.45*float64(capacity), 0.1*float64(capacity), 1)
-		if limit := 2 * (initialBacklogTraces + float64(capacity)*targetDelay.Seconds()); float64(shard.maxQueued) > limit {
+		if limit := 2 * max(minWindowTraces, float64(capacity)*windowDuration.Seconds()); float64(shard.maxQueued) > limit {
 			t.Errorf("capacity %d: backlog reached %d traces, expected at most %.0f", capacity, shard.maxQueued, limit)
 		}
-		shard.run(time.Second)
+		shard.run(3 * time.Second)
 		checkRates(t, shard.run(time.Second, flow{"storm", "", capacity / 2}), float64(capacity)/2)
 	}
 }
 
 func TestStormOfOneServicePreservesAnotherWithTheSameName(t *testing.T) {
-	shard := &shardModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: 5000}
+	shard := newShardModel(5000, 0)
 	flows := []flow{{"error", "ledger", 50_000}, {"error", "gateway", 100}}
 	shard.run(3*time.Second, flows...)
 	checkRates(t, shard.run(3*time.Second, flows...), 4900, 100)
 }
 
 func TestSuddenStormBelowCapacityIsAdmittedInFull(t *testing.T) {
-	shard := &shardModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: 100_000}
+	shard := newShardModel(100_000, 0)
 	if actual := shard.run(time.Second, flow{"storm", "", 90_000})[0]; math.Round(actual) != 90_000 {
 		t.Errorf("admitted %.0f per second, expected 90000", actual)
 	}
 }
 
+func TestStormAboveTheCapacityIsDeferredAndDrainsAtTheCapacity(t *testing.T) {
+	const capacity = 10_000
+	shard := newShardModel(capacity, 10*time.Minute)
+	checkRates(t, shard.run(10*time.Second, flow{"storm", "", 10 * capacity}, flow{"slow", "", capacity / 10}), 10*capacity, capacity/10)
+	require.Zero(t, shard.deferredByName["slow"])
+	require.Less(t, shard.maxQueued, capacity*11/10)
+	expected := time.Duration(shard.deferredCount/capacity) * time.Second
+	require.InEpsilon(t, expected, shard.controller.GetDrainTime(), 0.05)
+	shard.run(5 * time.Second)
+	shard.maxQueued = 0
+	shard.run(expected - 3*time.Second)
+	require.Zero(t, shard.deferredCount)
+	require.Less(t, shard.maxQueued, capacity*6/10, "the backlog leaves half of the window")
+}
+
+func TestBacklogStopsGrowingAtMaxDeferral(t *testing.T) {
+	const capacity, maxDeferral = 10_000, 20 * time.Second
+	shard, flows := newShardModel(capacity, maxDeferral), []flow{{"storm", "", 5 * capacity}, {"rare", "", 10}}
+	shard.run(10*time.Second, flows...)
+	require.InDelta(t, 10, shard.run(10*time.Second, flows...)[1], 0.01)
+	require.InEpsilon(t, capacity*maxDeferral.Seconds(), shard.deferredCount, 0.05)
+	require.Equal(t, "max_deferral", shard.controller.GetRefusalCause())
+}
+
+func TestStallRefusesNothing(t *testing.T) {
+	shard, normal := newShardModel(20_000, 10*time.Minute), flow{"storm", "", 10_000}
+	shard.run(3*time.Second, normal)
+	shard.capacityPerSecond = 0
+	require.InDelta(t, 10_000, shard.run(time.Minute, normal)[0], 0.1)
+	shard.capacityPerSecond = 20_000
+	shard.run(65*time.Second, normal)
+	require.Zero(t, shard.deferredCount)
+}
+
 func TestPinPressureIsChargedToTheNameThatPinsThere(t *testing.T) {
-	controller := NewController(0, Throughput{}, 0)
+	controller := newRefusingController()
 	controller.Admit(0, "storm", "", 0)
 	controller.Admit(0, "slow", "", 0)
-	controller.ChargePressure(0, "storm", 0.5)
-	if controller.Admit(0, "storm", "", 0) || !controller.Admit(0, "slow", "", 0) {
+	controller.ChargePressure(0, "storm", 0.6)
+	if controller.isAdmitted(0, "storm", 0) || !controller.isAdmitted(0, "slow", 0) {
 		t.Error("expected a refusal for the charged name only")
 	}
-	if !controller.Admit(pressureChargeDuration, "storm", "", 0) {
+	if !controller.isAdmitted(pressureChargeDuration, "storm", 0) {
 		t.Error("the charge did not expire")
 	}
-	if !controller.Admit(0, "rare", "", 0.5) || controller.Admit(0, "new", "", 2*pressureThreshold) {
+	if !controller.isAdmitted(0, "rare", 0.6) || controller.isAdmitted(0, "new", maxAdmittedPressure) {
 		t.Error("expected a new name to be admitted from a host under pressure, but not from a nearly full one")
 	}
 }
 
-func TestDelayRefusesOnlyHeavyNamesAndMemoryRefusesAll(t *testing.T) {
-	for backlog, admitsRareName := range map[Backlog]bool{
-		{Traces: 100 * initialBacklogTraces}: true, {InboxDelay: time.Minute}: true, {HostLag: time.Second}: true,
-		{Bytes: 2 * initialBacklogBytes}: false, {MemoryLoad: 2}: false,
+func TestEachMeasureDecidesOnTheHeaviestNameFirst(t *testing.T) {
+	for backlog, expected := range map[Backlog][2]Decision{
+		{CreditedTraces: minWindowTraces}: {DecisionDefer, DecisionCollect}, {CreditedTraces: 2 * minWindowTraces}: {DecisionDefer, DecisionDefer},
+		{Bytes: minWindowBytes}: {DecisionDefer, DecisionCollect}, {MemoryLoad: 2}: {DecisionDefer, DecisionDefer},
+		{HostLag: time.Second}: {DecisionRefuse, DecisionCollect}, {UnstartedTriggers: 2 * maxUnstartedTriggers}: {DecisionRefuse, DecisionRefuse},
 	} {
-		controller := NewController(0, Throughput{}, 0)
+		controller := newRefusingController()
 		for range 100 {
 			controller.Admit(0, "storm", "", 0)
 		}
+		backlog.MaxDeferral = time.Minute
 		controller.SetBacklog(0, backlog)
-		require.False(t, controller.Admit(0, "storm", "", 0), "backlog=%+v", backlog)
-		require.Equal(t, admitsRareName, controller.Admit(0, "rare", "", 0), "backlog=%+v", backlog)
+		require.Equal(t, expected, [2]Decision{controller.Admit(0, "storm", "", 0), controller.Admit(0, "rare", "", 0)}, "backlog=%+v", backlog)
 	}
 }
 
 func TestManyLightNamesCannotFillAStalledShard(t *testing.T) {
-	shard := &shardModel{controller: NewController(0, Throughput{}, 0)}
+	shard := newShardModel(0, 0)
 	shard.run(time.Minute, flow{"a", "", 5000}, flow{"b", "", 1000}, flow{"c", "", 100}, flow{"d", "", 10})
-	require.Less(t, shard.maxQueued, 2*initialBacklogTraces)
+	require.Less(t, shard.maxQueued, 2*minWindowTraces)
 }
 
 func TestDistinctNamesUseBoundedMemory(t *testing.T) {
-	controller := NewController(0, Throughput{}, 0)
+	controller := newRefusingController()
 	for i := range 10 * maxChildren {
 		controller.Admit(0, fmt.Sprint(i), "", 0)
 	}
@@ -135,55 +203,7 @@ func TestDistinctNamesUseBoundedMemory(t *testing.T) {
 	}
 }
 
-func TestBurstAfterStallIsAdmittedButLastingOverloadKeepsBacklogShort(t *testing.T) {
-	const capacity = 20_000
-	shard, normal := &shardModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: capacity}, flow{"storm", "", capacity / 2}
-	shard.run(3*time.Second, normal)
-	shard.capacityPerSecond = 0
-	checkRates(t, shard.run(time.Second, normal), capacity/2)
-
-	shard.capacityPerSecond = capacity
-	shard.run(5*time.Second, flow{"storm", "", 10 * capacity})
-	if limit := capacity / 2; shard.queued > limit {
-		t.Errorf("backlog is %d traces, expected at most %d", shard.queued, limit)
-	}
-}
-
-func TestTracesThatSettleAfterAStormCauseNoRefusal(t *testing.T) {
-	const storedPerStep, step = 100, 10 * time.Millisecond
-	controller := NewController(0, Throughput{}, 0)
-	for now := step; now < 10*time.Second; now += step {
-		controller.RecordStored(now, storedPerStep, 0)
-		controller.SetBacklog(now, Backlog{Traces: 10 * storedPerStep})
-		if !controller.Admit(now, "slow", "", 0) {
-			t.Fatalf("refused at %v with a backlog of %v", now, 10*step)
-		}
-	}
-}
-
-func TestInheritedTracesDisplaceNoTriggerUntilTheyAreOverdue(t *testing.T) {
-	const pendingCount = 10 * initialBacklogTraces
-	controller := NewController(2*time.Minute, Throughput{}, pendingCount)
-	for index, age := range []time.Duration{10 * time.Millisecond, inheritanceDuration} {
-		controller.RecordStored(2*time.Minute+age, 1000, 4<<20)
-		controller.SetBacklog(2*time.Minute+age, Backlog{Traces: []int{2 * pendingCount, pendingCount}[index]})
-		if expected, actual := age < inheritanceDuration, controller.GetLoad() < 1; actual != expected {
-			t.Errorf("%v after the election: expected admission %t, actual %t", age, expected, actual)
-		}
-	}
-}
-
-func TestBurstAllowanceFollowsCapacityAndHistory(t *testing.T) {
-	const capacity = 20_000
-	for history, expected := range map[time.Duration]time.Duration{time.Minute: burstDelay, time.Second: time.Second / 4} {
-		shard := &shardModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: capacity, evictionRate: 1 / history.Seconds()}
-		shard.run(5*time.Second, flow{"storm", "", capacity})
-		shard.run(200*time.Millisecond, flow{"storm", "", 20 * capacity})
-		require.InDelta(t, (targetQueueDelay + expected).Seconds(), float64(shard.maxQueued)/capacity, 0.1, "history=%v", history)
-	}
-}
-
-func TestNewLeaderAdmitsTheTriggersThatQueuedUpDuringTheElection(t *testing.T) {
+func TestNewLeaderHasTheWindowOfItsPredecessor(t *testing.T) {
 	const perSecond = 50_000
 	now := time.Now()
 	throughput := NewThroughput(now)
@@ -192,8 +212,8 @@ func TestNewLeaderAdmitsTheTriggersThatQueuedUpDuringTheElection(t *testing.T) {
 		throughput.AddTriggers(now, perSecond/10)
 	}
 	electedAt := throughput.GetTime(now) + time.Second
-	controller := NewController(electedAt, throughput, 0)
+	controller := NewController(electedAt, throughput, Backlog{})
 	for range perSecond {
-		require.True(t, controller.Admit(electedAt, "storm", "", 0))
+		require.Equal(t, DecisionCollect, controller.Admit(electedAt, "storm", "", 0))
 	}
 }

@@ -50,7 +50,7 @@ type pipelineResult struct {
 
 func (m *pipelineModel) offerRate(rate float64, seconds int) (result pipelineResult) {
 	if m.controller == nil {
-		m.controller = NewController(0, Throughput{}, 0)
+		m.controller = NewController(0, Throughput{}, Backlog{MaxDeferral: time.Hour})
 	}
 	result.rates = make([]float64, seconds)
 	for elapsed := time.Duration(0); elapsed < time.Duration(seconds)*time.Second; elapsed += modelTick {
@@ -66,7 +66,7 @@ func (m *pipelineModel) offerRate(rate float64, seconds int) (result pipelineRes
 func (m *pipelineModel) runTick(offeredCount int) (admittedCount, lag float64) {
 	m.now += modelTick
 	for range offeredCount {
-		if m.controller.Admit(m.now, "storm", "", 0) {
+		if m.controller.isAdmitted(m.now, "storm", 0) {
 			admittedCount++
 		}
 	}
@@ -78,14 +78,13 @@ func (m *pipelineModel) runTick(offeredCount int) (admittedCount, lag float64) {
 	lag = m.inputSeconds / m.ingestShare
 	reportedLag := time.Duration(min(m.acks.shiftValue(lag, m.feedDelay), 1) * float64(time.Second))
 	m.controller.RecordStored(m.now, int(m.segments.shiftValue(fedCount, time.Second)), 0)
-	m.controller.SetBacklog(m.now, Backlog{Traces: int(m.uncommitted + m.queued), HostLag: reportedLag, LeaderCount: 4})
+	m.controller.SetBacklog(m.now, Backlog{CreditedTraces: int(m.uncommitted + m.queued), HostLag: reportedLag, LeaderCount: 4, MaxDeferral: time.Hour})
 	return admittedCount, lag
 }
 
 func TestOverloadWithFeedbackDelaySettlesAtTheCapacity(t *testing.T) {
 	const commitLatency = 2 * modelTick
 	for name, pipeline := range map[string]pipelineModel{
-		"leader":             {leaderCapacity: 1, hostCapacity: 100, ingestShare: 0.5, feedDelay: 200 * time.Millisecond},
 		"host":               {leaderCapacity: 100, hostCapacity: 1, ingestShare: 0.5, feedDelay: 160 * time.Millisecond},
 		"distant host":       {leaderCapacity: 100, hostCapacity: 1, ingestShare: 0.5, feedDelay: 280 * time.Millisecond},
 		"host, costly input": {leaderCapacity: 100, hostCapacity: 1, ingestShare: 0.75, feedDelay: 160 * time.Millisecond},
@@ -107,19 +106,12 @@ func TestOverloadWithFeedbackDelaySettlesAtTheCapacity(t *testing.T) {
 	}
 }
 
-func TestCommitLatencyCausesNoLastingRefusals(t *testing.T) {
-	for _, latency := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, 320 * time.Millisecond} {
-		t.Run(latency.String(), func(t *testing.T) {
-			m := pipelineModel{leaderCapacity: 2, hostCapacity: 100, ingestShare: 0.5, commitLatency: modelTick}
-			m.offerRate(1, 10)
-			m.commitLatency = latency
-			assert.InDelta(t, 1, m.offerRate(1, 30).meanRate, 1e-9, "after the rise of the latency")
-			m.leaderCapacity = 0
-			assert.Less(t, m.offerRate(1, 2).meanRate, 1.0, "in a stall")
-			m.leaderCapacity = 2
-			m.offerRate(1, 6)
-			assert.InDelta(t, 1, m.offerRate(1, 30).meanRate, 1e-9, "after the stall")
-		})
+func TestSlowCommitsCauseNoRefusalBelowTheCapacity(t *testing.T) {
+	for _, latency := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second} {
+		m := pipelineModel{leaderCapacity: 2, hostCapacity: 100, ingestShare: 0.5, commitLatency: modelTick}
+		m.offerRate(1, 10)
+		m.commitLatency = latency
+		assert.InDelta(t, 1, m.offerRate(1, 30).meanRate, 1e-9, "latency=%v", latency)
 	}
 }
 
@@ -133,38 +125,5 @@ func TestRecurringStallsBelowTheCapacityCauseNoRefusal(t *testing.T) {
 		}
 		admittedCount, _ := m.runTick(offeredCount)
 		require.EqualValues(t, offeredCount, admittedCount, "now=%v", m.now)
-	}
-}
-
-func TestSchedulingDelayRefusesAtOnceOnlyAtARateThatIsNotStored(t *testing.T) {
-	const offeredCount, schedulingDelay = 200, 100 * time.Millisecond
-	for _, test := range []struct {
-		storedCount      int
-		minTime, maxTime time.Duration // Until the first refusal.
-	}{
-		{offeredCount / 3, 0, 400 * time.Millisecond},
-		{offeredCount, 1500 * time.Millisecond, 2 * time.Second},
-	} {
-		controller, now := NewController(0, Throughput{}, 0), time.Duration(0)
-		runTick := func(backlog Backlog) (isAllAdmitted bool) {
-			now += modelTick
-			for range offeredCount {
-				if !controller.Admit(now, "storm", "", 0) {
-					return false
-				}
-			}
-			controller.RecordStored(now, test.storedCount, 0)
-			controller.SetBacklog(now, backlog)
-			return true
-		}
-		const startTime = 10 * time.Second
-		for now < startTime {
-			require.True(t, runTick(Backlog{}))
-		}
-		for runTick(Backlog{SchedulingDelay: schedulingDelay}) {
-			require.Less(t, now-startTime, test.maxTime, "storedCount=%d", test.storedCount)
-		}
-		require.Greater(t, now-startTime, test.minTime, "storedCount=%d", test.storedCount)
-		require.True(t, controller.Admit(now, "rare", "", 0))
 	}
 }

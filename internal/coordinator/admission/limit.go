@@ -83,7 +83,7 @@ func (l *Limiter) getPeerRatioLocked() float64 {
 }
 
 // Admit returns model.OutcomeMuted or model.OutcomeLimited, or else the result of decide, which must not call the Limiter.
-// Only model.OutcomeAccepted uses a token.
+// Only an accepted trigger uses a token.
 func (l *Limiter) Admit(now time.Time, name string, decide func() model.Outcome) model.Outcome {
 	l.mutex.Lock()
 	bucket := l.buckets[name]
@@ -99,7 +99,7 @@ func (l *Limiter) Admit(now time.Time, name string, decide func() model.Outcome)
 		return model.OutcomeLimited
 	}
 	outcome := decide()
-	if outcome == model.OutcomeAccepted {
+	if outcome.IsAccepted() {
 		bucket.tokenCount--
 		bucket.unreportedCount++
 		l.onAdmission()

@@ -23,7 +23,7 @@ const (
 	bucketDuration = 2 * pacing.MaxTick
 )
 
-// pacer is a leaky bucket whose rate holds a queueing delay at targetQueueDelay. That rate is the mean admitted rate times a
+// pacer is a leaky bucket whose rate holds the hosts' lag at targetQueueDelay. That rate is the mean admitted rate times a
 // factor that falls linearly with the delay, through 1 at targetQueueDelay to 0 at maxQueueDelay. The mean integrates the
 // factor, so this is a proportional-integral controller whose gain does not depend on the capacity.
 type pacer struct {
@@ -35,7 +35,7 @@ type pacer struct {
 
 func (p *pacer) advanceTime(now time.Duration) {
 	if elapsed := (now - p.updatedAt).Seconds(); elapsed > 0 {
-		p.level = max(min(p.level, maxDelayLoad*p.getBucketSize())-elapsed*(minPacedPerSecond+p.factor*p.meanPerSecond), 0)
+		p.level = max(min(p.level, maxPacerLoad*p.getBucketSize())-elapsed*(minPacedPerSecond+p.factor*p.meanPerSecond), 0)
 		p.meanPerSecond *= math.Exp(-elapsed * min(p.factor+maxIntegratedError, 1) / meanTimeConstant.Seconds())
 		p.updatedAt = now
 	}

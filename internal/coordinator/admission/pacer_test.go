@@ -24,7 +24,7 @@ func (m *hostModel) run(duration time.Duration, flows ...flow) []float64 {
 		m.now += time.Second / stepsPerSecond
 		for i, flow := range flows {
 			for range flow.perSecond / stepsPerSecond {
-				if m.controller.Admit(m.now, flow.name, flow.service, 0) {
+				if m.controller.isAdmitted(m.now, flow.name, 0) {
 					rates[i] += 1 / duration.Seconds()
 					m.queue = append(m.queue, m.now)
 				}
@@ -44,7 +44,7 @@ func (m *hostModel) run(duration time.Duration, flows ...flow) []float64 {
 func TestLaggingHostLimitsTheHeaviestNameToItsCapacity(t *testing.T) {
 	const capacity = 2000
 	for _, offered := range []int{capacity * 3 / 2, 3 * capacity, 10 * capacity} {
-		host, rare := &hostModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: capacity}, flow{"rare", "", 50}
+		host, rare := &hostModel{controller: newRefusingController(), capacityPerSecond: capacity}, flow{"rare", "", 50}
 		for step := range 30 { // A ramp of 3 s.
 			checkRates(t, host.run(100*time.Millisecond, rare, flow{"storm", "", offered * step / 30}), 50)
 			require.Less(t, host.maxLag, 900*time.Millisecond, "offered=%d", offered)

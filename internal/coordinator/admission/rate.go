@@ -33,11 +33,6 @@ func (r *rateHistory) getPeakPerSecond(now time.Duration) float64 {
 	return max(r.currentPeak, r.previousPeak)
 }
 
-func (r *rateHistory) getRecentPerSecond(now time.Duration) float64 {
-	r.addAmount(now, 0)
-	return r.recentPerSecond
-}
-
 // Throughput is a replica's record of the shard's committed triggers, from which a new leader's Controller starts.
 type Throughput struct {
 	epoch time.Time

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/revision/status"
@@ -23,7 +24,10 @@ type Effects interface {
 	AnswerTrigger(requester Requester, outcome model.Outcome)
 	// RenewKey commits a nameless trigger, unless the term ends.
 	RenewKey(id model.TraceID)
-	// GetTraceState returns what the shard has committed.
+	// GrantTrace commits a nameless trigger with shard.Granted, unless the term ends.
+	GrantTrace(id model.TraceID)
+	// GetPending and GetTraceState return what the shard has committed, which the engine may not have been passed yet.
+	GetPending(id model.TraceID) shard.PendingTrace
 	GetTraceState(id model.TraceID) status.State
 	// CountFinished receives a trace when it first has a status. judged has at least its Status and Gaps.
 	CountFinished(id model.TraceID, judged *manifest.Manifest, gap model.Gap)
@@ -51,13 +55,14 @@ type Options struct {
 
 // Stats holds the engine's backlog.
 type Stats struct {
-	ActiveTraces    int   // Traces in memory that are not parked.
-	ParkedTraces    int   // Traces whose reports are all stored.
-	UnsettledTraces int   // Traces that are stored and not pending, and await their first status.
-	AwaitingTraces  int   // Newly triggered traces that await a load, or an answer or data from a responsive host.
-	HeldBytes       int64 // Span data in memory that was not passed to StoreRevision yet.
-	RequestedBytes  int64 // Credit of unanswered fetches.
-	UnfetchedBytes  int64 // Span data that responsive hosts have pinned and not sent.
+	ActiveTraces    int // Traces in memory that are not parked.
+	ParkedTraces    int // Traces whose reports are all stored.
+	UnsettledTraces int // Traces that are stored and not pending, and await their first status.
+	// CreditedTraces awaits the commit of its spans since a trigger or a grant. GrantedTraces is the part of it from the backlog.
+	CreditedTraces, GrantedTraces int
+	HeldBytes                     int64 // Span data in memory that was not passed to StoreRevision yet.
+	RequestedBytes                int64 // Credit of unanswered fetches.
+	UnfetchedBytes                int64 // Span data that responsive hosts have pinned and not sent.
 }
 
 // environment is what all parts of an Engine share.

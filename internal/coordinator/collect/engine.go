@@ -28,6 +28,7 @@ type Engine struct {
 	fetcher     fetcher
 	scanner     evidence.Scanner
 	exportWait  time.Duration // The setting.
+	startedAt   time.Duration
 	inputDelay  time.Duration
 
 	// Each of these queues has submissions in the order of the log.
@@ -35,12 +36,14 @@ type Engine struct {
 	unanswered []*submission
 	unwritten  []*submission
 
+	backlog       backlog
 	lateLoads     lateLoads
 	parkedBytes   int
 	uncounted     []uncountedTrace
 	unmarked      []*trace
 	completions   []shard.Completion
 	hasNewCommit  bool // A revision has been written since the last Commit.
+	releasedCount int  // See TakeReleasedCount.
 	pendingCount  int  // Of the traces in logPending.
 	reportScratch reportScratch
 	writeScratch  writeScratch
@@ -48,7 +51,7 @@ type Engine struct {
 
 // NewEngine returns an engine with no trace. The caller resumes every pending trace before it passes any message.
 func NewEngine(now time.Duration, options Options, tracker *feed.Tracker, effects Effects) *Engine {
-	e := &Engine{environment: environment{Options: options, effects: effects, tracker: tracker, now: now}, traces: map[model.TraceID]*trace{}}
+	e := &Engine{environment: environment{Options: options, effects: effects, tracker: tracker, now: now}, traces: map[model.TraceID]*trace{}, backlog: newBacklog(), startedAt: now}
 	e.collections = &sync.Pool{New: func() any { return new(collection) }}
 	e.timers.setStartTime(now)
 	e.fetcher = fetcher{environment: &e.environment, budget: DataBudgetBytes}
@@ -71,22 +74,33 @@ func (e *Engine) SetDataBudget(bytes int64) { e.fetcher.budget = bytes }
 func (e *Engine) GetStats() Stats {
 	stats := e.stats
 	stats.ActiveTraces = len(e.traces) - stats.ParkedTraces
+	stats.CreditedTraces += len(e.backlog.granting)
 	stats.UnsettledTraces += len(e.uncounted)
 	return stats
 }
 
+// TakeReleasedCount returns the count of the traces that have returned their credit since the last call.
+func (e *Engine) TakeReleasedCount() (count int) {
+	count, e.releasedCount = e.releasedCount, 0
+	return count
+}
+
 // HasWork reports whether the engine waits for the hosts' answers to the feed.
-func (e *Engine) HasWork() bool { return len(e.traces) > e.stats.ParkedTraces || len(e.unanswered) > 0 }
+func (e *Engine) HasWork() bool {
+	return len(e.traces) > e.stats.ParkedTraces || len(e.unanswered)+len(e.backlog.unpinned) > 0 || !e.backlog.isEmpty()
+}
 
 // Tick takes the steps that are due. The caller invokes it about every 5 ms. inputDelay is the longest time for which a
 // host's message may have waited in the caller's queue, which no timeout counts. If hasMore is set, another call is due.
 func (e *Engine) Tick(now, inputDelay time.Duration) (hasMore bool) {
 	e.now, e.inputDelay = now, inputDelay
+	e.tracker.HoldOverwrites(!e.backlog.isEmpty())
 	e.tracker.Refresh(now, inputDelay)
 	e.tracker.SetCredit(e.fetcher.getInlineCredit())
 	hasMore = e.reviewCollected()
 	hasMore = e.timers.fireDue(now, e.reviewTrace) || hasMore
 	e.answerOverdue()
+	e.answerPinned()
 	e.fetcher.sendFetches()
 	e.startLateLoads()
 	e.countSettled()
@@ -162,6 +176,9 @@ func (e *Engine) HandleClockJump(now, missed time.Duration) {
 	for _, waiting := range e.unanswered { // Their requesters have not waited through the outage.
 		waiting.answerAt += missed
 	}
+	for index := range e.backlog.unpinned {
+		e.backlog.unpinned[index].expiresAt += missed
+	}
 }
 
 func (e *Engine) createTrace(id model.TraceID) *trace {
@@ -173,6 +190,7 @@ func (e *Engine) createTrace(id model.TraceID) *trace {
 
 func (e *Engine) removeTrace(t *trace) {
 	e.setState(t, stateRemoved)
+	e.releaseCredit(t)
 	t.timerTick, t.last, t.structure = 0, model.Revision{}, nil
 	delete(e.traces, t.id)
 }
@@ -190,10 +208,16 @@ func (e *Engine) setState(t *trace, next state) {
 }
 
 func (e *Engine) updateBacklog(t *trace) {
-	isNew := len(t.submissions) > 0 && t.submissions[0].progress != submissionWritten && t.submissions[0].resumed == nil
-	isAwaiting := t.state == stateLoading || t.state == stateOpen && t.collection != nil && t.responsiveCount > 0
 	setCounted(&t.isUnsettled, t.isUncounted && t.logState != logPending && t.state != stateRemoved, &e.stats.UnsettledTraces)
-	setCounted(&t.isAwaiting, isNew && isAwaiting, &e.stats.AwaitingTraces)
+}
+
+// releaseCredit does nothing if the trace has had a trigger since it was collected.
+func (e *Engine) releaseCredit(t *trace) {
+	if t.isCredited && (t.state == stateRemoved || t.fedAt <= t.collectedUntil) {
+		setCounted(&t.isCredited, false, &e.stats.CreditedTraces)
+		setCounted(&t.isGranted, false, &e.stats.GrantedTraces)
+		e.releasedCount++
+	}
 }
 
 func (e *Engine) attachCollection(t *trace) {

@@ -146,7 +146,7 @@ func (e *Engine) getReadTime(t *trace, m *member, received *receipt, report *mod
 		readAt = max(readAt, received.host.GetSessionStart())
 	}
 	for _, added := range t.submissions {
-		if added.resumed == nil && added.index <= report.TriggerIndex {
+		if (added.resumed == nil || added.resumed.pendingSince > e.startedAt) && added.index <= report.TriggerIndex {
 			readAt = max(readAt, added.fedAt)
 		}
 	}

@@ -96,16 +96,19 @@ func (e *Engine) scanRevisions(t *trace, revisions []model.Revision) {
 	}
 }
 
-// activateTrace gives an open trace a collection with all its triggers and reports. It returns false if it has discarded the trace.
+// activateTrace gives an open trace a collection with all its triggers and reports. It returns false if the trace has no trigger.
 func (e *Engine) activateTrace(t *trace) bool {
 	if t.collection == nil {
 		// Without a readable revision the next one is numbered 1, and any data that hosts have released counts as lost.
 		stored, err := manifest.Read(&t.last)
 		isNamed := func(added *submission) bool { return added.Name != "" }
 		if t.last.Manifest == nil && !slices.ContainsFunc(t.submissions, isNamed) {
-			e.discardTrace(t)
+			if !e.awaitGrant(t) {
+				e.discardTrace(t)
+			}
 			return false
 		}
+		e.PromoteTrace(t.id) // Otherwise a deferred trigger would hide the status.
 		e.attachCollection(t)
 		t.facts = manifest.Facts{Start: e.now - model.LateWindow, End: never, TriggeredAt: never, FedAt: never, DueFrom: t.openedAt, WaitStart: t.openedAt}
 		t.previous = previousRevision{acceptedAtUnixMicro: t.last.Header.AcceptedAtUnixMicro, facts: manifest.Facts{WrittenAt: manifest.MaxTime}}
@@ -116,6 +119,7 @@ func (e *Engine) activateTrace(t *trace) bool {
 	} else if t.logState != logIdle && !t.isModified() {
 		e.startRound(t)
 	}
+	t.hasStaleAnswers = t.hasStaleAnswers || e.hasLostKey(t)
 	e.applySubmissions(t)
 	e.foldQueue(t)
 	return true
@@ -145,7 +149,7 @@ func describePrevious(header *model.TraceHeader, stored *manifest.Manifest) prev
 	return previousRevision{
 		number: header.Revision, acceptedAtUnixMicro: header.AcceptedAtUnixMicro, status: stored.Status, facts: stored.Facts,
 		gaps: stored.Gaps, exceptions: stored.Exceptions, awaitedHosts: stored.Progress.AwaitedHosts, storedAtUnixMicro: stored.StoredAtUnixMicro,
-		firstFinishedAtUnixMicro: stored.FirstFinishedAtUnixMicro, watchedUntilUnixMicro: stored.WatchedUntilUnixMicro,
+		firstFinishedAtUnixMicro: stored.FirstFinishedAtUnixMicro, watchedUntilUnixMicro: stored.WatchedUntilUnixMicro, grantedAtUnixMicro: stored.GrantedAtUnixMicro,
 	}
 }
 

@@ -54,7 +54,7 @@ func (s *randomSchedule) checkStatus(trace *committedTrace) {
 		return
 	}
 	for ; r.finishedCount < len(r.triggers); r.finishedCount++ {
-		if delay := s.now - r.triggers[r.finishedCount].committedAt; delay > 40*time.Second && !s.mayFinishLate() {
+		if delay := s.now - max(r.triggers[r.finishedCount].committedAt, r.grantedAt); delay > 40*time.Second && !s.mayFinishLate() {
 			s.reportViolation("trace %d finished %v after its trigger %d", r.id[15], delay, r.finishedCount)
 		}
 		r.hasCompletedWhole = false // Each trigger verifies up to its own time, when a host may have failed.
@@ -90,14 +90,14 @@ func (s *randomSchedule) checkStatus(trace *committedTrace) {
 // a stock SDK's spans of that time to arrive before the status is due. checkFinalState accepts no such entry.
 func (s *randomSchedule) isActiveAtTimeout(r *simulatedRequest, missing manifest.Missing) bool {
 	return missing.Reason == model.ReasonStillRunning && !missing.Confirmed && s.now-r.triggers[0].committedAt >= 38*time.Second &&
-		s.now-max(r.lastRecordAt, r.getVerifiedTime()) <= inputDelays[model.InputStock]+2*time.Second &&
+		s.now-max(r.lastRecordAt, r.getVerifiedTime(), r.grantedAt) <= inputDelays[model.InputStock]+2*time.Second &&
 		r.hasVisit(func(visit *simulatedVisit) bool { return visit.host.Name == missing.Host })
 }
 
-// mayBeInExporter reports whether a stock span ended after the trigger and within its host's export wait of a status that says
+// mayBeInExporter reports whether a stock span ended within its host's export wait of a status that says
 // still_running. The 40 s leave no time to wait for it.
 func (s *randomSchedule) mayBeInExporter(r *simulatedRequest, host *simulatedHost, span writtenSpan) bool {
-	return host.input == model.InputStock && span.endedAt > max(r.getVerifiedTime(), s.now-inputDelays[host.input]-2*time.Second) &&
+	return host.input == model.InputStock && span.endedAt > s.now-inputDelays[host.input]-2*time.Second &&
 		slices.ContainsFunc(r.missing, func(missing manifest.Missing) bool { return s.isActiveAtTimeout(r, missing) })
 }
 
@@ -172,7 +172,7 @@ func (c *simulatedCluster) checkAnswer(trigger *committedTrigger) {
 	switch delay := c.now - trigger.fedAt; {
 	case trigger.outcome == model.OutcomeAccepted:
 		c.checkHeldSpans(trigger, false)
-	case trigger.outcome == model.OutcomeAcceptedUnstored && delay >= 1400*time.Millisecond:
+	case trigger.outcome == model.OutcomeAcceptedUnstored && (delay >= 1400*time.Millisecond || trigger.isDeferred):
 		c.checkHeldSpans(trigger, true)
 	case trigger.outcome != model.OutcomeUnknown || delay < 10*time.Second:
 		c.reportViolation("a trigger of trace %d has outcome %d after %v", trigger.id[15], trigger.outcome, delay)

@@ -45,10 +45,11 @@ const (
 
 type queueEntry struct {
 	receipt
-	kind     entryKind
-	encoded  []byte // Of entryReport.
-	position uint64 // Of the host in the feed, for entryMatch.
-	previous *queueEntry
+	kind        entryKind
+	isConfirmed bool   // The host of an entryMatch has been sent a request.
+	encoded     []byte // Of entryReport.
+	position    uint64 // Of the host in the feed, for entryMatch.
+	previous    *queueEntry
 }
 
 // reportQueue is a linked list, so that the reports of all traces are written to consecutive memory.
@@ -96,7 +97,7 @@ func (e *Engine) HandleAck(now time.Duration, host *feed.Host, ack *model.FeedAc
 	e.now = now
 	for _, id := range ack.Matches {
 		t := e.traces[id]
-		if t == nil && !e.tracker.IsTriggered(id) && !e.tracker.MayHaveExpiredMatch(host) {
+		if t == nil && !e.tracker.IsTriggered(id) && !e.tracker.MayHaveExpiredMatch(host) && (e.backlog.isEmpty() || !e.effects.GetTraceState(id).IsDeferred) {
 			e.effects.SendRelease(host, &model.Release{TraceID: id, TriggerIndex: ack.To, Discard: true})
 			continue
 		}

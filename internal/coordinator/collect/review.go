@@ -78,6 +78,10 @@ func (e *Engine) scheduleWait(t *trace, isCollected bool) {
 // awaitMembers stores the spans of a trace that still lacks some, unless the rest is about to arrive.
 func (e *Engine) awaitMembers(t *trace, members memberState) {
 	e.addOverwrites(t)
+	if t.responsiveCount == 0 && e.tracker.AreMostHostsCurrent() { // A host that lags holds no credit, unless this node delays all.
+		t.collectedUntil = t.fedAt
+		e.releaseCredit(t)
+	}
 	lacksStatus := t.previous.number == 0 || t.previous.status == model.StatusCollecting || t.isModified() && e.now >= t.modifiedAt+maxFetchHold
 	if t.heldBytes > 0 && (t.responsiveCount == 0 || e.now >= t.modifiedAt+maxFetchHold) || lacksStatus && e.isStatusDue(t, members) {
 		e.writeRevision(t, members, false)
@@ -91,6 +95,7 @@ func (e *Engine) awaitMembers(t *trace, members memberState) {
 
 // finishRound handles a trace that has all that its hosts can deliver.
 func (e *Engine) finishRound(t *trace, members memberState) {
+	t.collectedUntil = t.fedAt
 	e.applyLostAnswers(t)
 	e.addOverwrites(t)
 	wasAwaited := func(gap manifest.Missing) bool {
@@ -125,6 +130,7 @@ func (e *Engine) finishUnchanged(t *trace, members memberState) {
 	e.prepareReleases(t, isRunning)
 	e.sendReleases(t)
 	t.markSubmissionsWritten()
+	e.releaseCredit(t)
 	e.describeDelivery(t, t.previous.gaps)
 	e.answerStored(t, e.getStoredTime(t))
 	if e.finishRevision(t, isRunning) {
@@ -168,6 +174,7 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 	prefetchRecords(traces)
 	for _, t := range traces {
 		e.sendReleases(t)
+		e.releaseCredit(t)
 		e.answerStored(t, t.delivery.writtenUntil)
 		switch hasNews := t.logState != logIdle; {
 		case t.collection != nil || hasNews && t.last.Manifest != nil:

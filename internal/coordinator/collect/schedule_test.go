@@ -241,7 +241,7 @@ func TestPinnedSpansWaitForTheBudgetWithoutATimeout(t *testing.T) {
 	s.runFor(time.Second)
 	s.b.evictSummaries()
 	s.runFor(time.Minute)
-	require.Equal(t, 1, s.engine.GetStats().AwaitingTraces)
+	require.Equal(t, 1, s.engine.GetStats().CreditedTraces)
 	s.engine.SetDataBudget(1 << 20)
 	s.requireTrace(2*time.Second, "complete with 2 spans")
 }

@@ -43,6 +43,9 @@ type simulatedCluster struct {
 	lossProbability float64
 	maxTraceBytes   uint64
 	budget          int64
+	// isDeferred decides on each named trigger. The leader grants the backlog from grantsStartAt on.
+	isDeferred      func() bool
+	grantsStartAt   time.Duration
 	wallClockOffset time.Duration // Of the leader.
 
 	engine                *collect.Engine
@@ -77,8 +80,9 @@ type committedTrigger struct {
 	id    model.TraceID
 	fedAt time.Duration
 	// heldSpans lists the spans that the host of each session had at the commit.
-	heldSpans map[*simulatedSession][]uint64
-	outcome   model.Outcome
+	heldSpans  map[*simulatedSession][]uint64
+	outcome    model.Outcome
+	isDeferred bool
 }
 
 type simulatedEvent struct {
@@ -98,6 +102,7 @@ type committedTrace struct {
 	view      string // Of the last call of onChange.
 	// wasResumed says that it was pending at an election, and has had no status since.
 	wasResumed bool
+	grantedAt  time.Duration // Of its last grant.
 }
 
 // simulatedCatalog gives each revision one position. A command has a byte for each.
@@ -113,7 +118,7 @@ func (c *simulatedCatalog) GetEndPosition() int64             { return c.endPosi
 func newSimulatedCluster(seed uint64) *simulatedCluster {
 	c := &simulatedCluster{
 		random: rand.New(rand.NewPCG(seed, 0)), budget: 64 << 20, maxTraceBytes: model.MaxTraceBytes,
-		onChange: func(*committedTrace) {}, onAcceptance: func() {}, hasHadFault: func(host *simulatedHost) bool { return host.isArenaFull },
+		onChange: func(*committedTrace) {}, onAcceptance: func() {}, isDeferred: func() bool { return false }, hasHadFault: func(host *simulatedHost) bool { return host.isArenaFull },
 	}
 	c.state = shard.NewState(&c.catalog)
 	c.addGateway()
@@ -248,6 +253,11 @@ func (c *simulatedCluster) scheduleTick() {
 func (c *simulatedCluster) tickLeader() {
 	for c.engine.Tick(c.now, 0) {
 	}
+	if c.now < c.grantsStartAt {
+		c.engine.GrantTraces(0, 1)
+	} else {
+		c.engine.GrantTraces(1, 1)
+	}
 	if record := c.tracker.TakeRecord(c.now); record != nil {
 		c.scheduleInTerm(func() { c.applyCommand(shard.Command{FleetRecord: record}) })
 	}
@@ -360,12 +370,21 @@ func (c *simulatedCluster) readTrace(trace *committedTrace) {
 
 func (c *simulatedCluster) commitTrigger(id model.TraceID, trigger model.Trigger) *committedTrigger {
 	trigger.AcceptedAtUnixMicro = c.now.Microseconds()
-	c.applyCommand(shard.Command{Submissions: []shard.Submission{{TraceID: id, Trigger: trigger}}})
-	committed := &committedTrigger{id, c.tracker.GetNextSectionTime(c.now), c.listHeldSpans(id), model.OutcomeUnknown}
+	submission := shard.Submission{TraceID: id, Trigger: trigger}
+	if trigger.Name != "" && c.isDeferred() {
+		c.logEvent("trace %d: deferred", id[15])
+		submission.Deferral = shard.Deferred
+	}
+	c.applyCommand(shard.Command{Submissions: []shard.Submission{submission}})
+	committed := &committedTrigger{id, c.tracker.GetNextSectionTime(c.now), c.listHeldSpans(id), model.OutcomeUnknown, submission.Deferral == shard.Deferred}
 	if trigger.Name != "" {
 		c.unsettled, c.unanswered = append(c.unsettled, committed), append(c.unanswered, committed)
 	}
-	c.engine.AddTrigger(c.now, id, c.logIndex, trigger, committed)
+	if committed.isDeferred {
+		c.engine.AddDeferredTrigger(c.now, id, c.logIndex, trigger, committed)
+	} else {
+		c.engine.AddTrigger(c.now, id, c.logIndex, trigger, committed)
+	}
 	c.scheduleTick()
 	return committed
 }
@@ -449,6 +468,19 @@ func (c *simulatedCluster) RenewKey(id model.TraceID) {
 		c.logEvent("trace %d: key renewed", id[15])
 		c.commitTrigger(id, model.Trigger{})
 	})
+}
+
+func (c *simulatedCluster) GrantTrace(id model.TraceID) {
+	c.scheduleInTerm(func() {
+		c.logEvent("trace %d: granted", id[15])
+		c.traces[id[15]].grantedAt = c.now
+		c.applyCommand(shard.Command{Submissions: []shard.Submission{{TraceID: id, Deferral: shard.Granted}}})
+		c.engine.AddGrant(c.now, id, c.logIndex, c.now.Microseconds())
+	})
+}
+
+func (c *simulatedCluster) GetPending(id model.TraceID) shard.PendingTrace {
+	return c.state.GetPending(id)
 }
 
 func (c *simulatedCluster) GetTraceState(id model.TraceID) status.State {

@@ -89,7 +89,7 @@ func (g *simulatedGateway) sendBatch() {
 	g.sections = nil
 	for _, session := range g.sessions {
 		session.sendToHost(func() { session.host.handleBatch(sections, number) })
-		if slices.ContainsFunc(sections, func(section model.Feed) bool { return len(section.Keys) > 0 }) {
+		if slices.ContainsFunc(sections, func(section model.Feed) bool { return len(section.Keys)+len(section.DeferredKeys) > 0 }) {
 			session.keysReadAt = session.inboundEndsAt
 		}
 	}
@@ -201,7 +201,7 @@ func (c *simulatedCluster) sendToHost(key model.HostKey, handle func(*simulatedH
 
 func copySection(section *model.Feed) model.Feed {
 	copied := *section
-	copied.Keys = slices.Clone(section.Keys)
+	copied.Keys, copied.DeferredKeys = slices.Clone(section.Keys), slices.Clone(section.DeferredKeys)
 	return copied
 }
 

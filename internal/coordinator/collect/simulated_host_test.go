@@ -73,6 +73,7 @@ type hostTrace struct {
 	pin           *simulatedPin
 	overwrittenAt time.Duration // The last record of a discarded summary, or zero.
 	isWatched     bool
+	isDeferred    bool // It has had only deferred keys.
 	isMatchDue    bool
 }
 
@@ -104,6 +105,7 @@ type simulatedPin struct {
 	releasedOffset, sentOffset uint64
 	credit                     int
 	isRequested, isMatchOnly   bool
+	isWaiting                  bool // It sends nothing until a request or a key that is not deferred.
 	createdAt, requestedAt     time.Duration
 }
 
@@ -134,6 +136,9 @@ func (h *simulatedHost) record(id model.TraceID, startedAt time.Duration, change
 	if state.pin == nil && (summary.hasBeenStored || state.isWatched) {
 		h.createPin(id)
 		state.isMatchDue, state.pin.isMatchOnly = !summary.hasBeenStored, !summary.hasBeenStored
+		if state.isDeferred && !summary.hasBeenStored && h.cluster.drawBool(0.8) { // The exact set of recent keys has it.
+			state.isMatchDue, state.pin.isWaiting = false, true
+		}
 	}
 	summary.startedAt, summary.lastRecordAt, summary.isStored = min(summary.startedAt, startedAt), now, false
 	if change(summary); state.pin == nil {
@@ -141,7 +146,7 @@ func (h *simulatedHost) record(id model.TraceID, startedAt time.Duration, change
 	}
 	if state.pin.version++; state.pin.isRequested {
 		h.sendReport(id, h.cluster.term, 0, false)
-	} else if summary.hasBeenStored {
+	} else if summary.hasBeenStored && !state.pin.isWaiting {
 		h.sendReport(id, h.cluster.term, model.ReportReminder, false)
 	}
 }
@@ -331,7 +336,7 @@ func (h *simulatedHost) scheduleReminder(id model.TraceID, pin *simulatedPin) {
 		if h.traces[id[15]].pin != pin || h.isStopped {
 			return
 		}
-		if h.cluster.now-pin.requestedAt >= reminderInterval {
+		if h.cluster.now-pin.requestedAt >= reminderInterval && !pin.isWaiting {
 			h.sendReport(id, h.cluster.term, model.ReportReminder, false)
 		}
 		h.scheduleReminder(id, pin)
@@ -354,7 +359,7 @@ func (h *simulatedHost) answerRequest(term uint64, request model.PinRequest) {
 		state.summary.flags |= model.ReportPreviouslyStored
 	}
 	pin.triggerIndex, pin.credit, state.isMatchDue = max(pin.triggerIndex, request.TriggerIndex), int(request.Credit), false
-	pin.isRequested, pin.requestedAt, pin.sentOffset = true, h.cluster.now, pin.releasedOffset
+	pin.isWaiting, pin.isRequested, pin.requestedAt, pin.sentOffset = false, true, h.cluster.now, pin.releasedOffset
 	if request.PinID == pin.id {
 		pin.sentOffset = max(pin.sentOffset, request.Offset)
 	}
@@ -489,7 +494,7 @@ func (h *simulatedHost) handleFeed(section *model.Feed) {
 		h.position = section.To
 	}
 	for _, trace := range h.cluster.traces {
-		if (h.needsResync || section.IsReplay && section.Time != 0) && h.traces[trace.id[15]].pin != nil {
+		if (h.needsResync || section.IsReplay && section.Time != 0) && h.traces[trace.id[15]].pin != nil && !h.traces[trace.id[15]].pin.isWaiting {
 			h.sendReport(trace.id, section.Term, model.ReportReminder, false)
 		}
 		h.matchTrace(trace.id, section)
@@ -525,17 +530,40 @@ func (h *simulatedHost) sendAck() {
 	h.sendToLeader(anyTerm, false, func(view *feed.Host) { h.cluster.engine.HandleAck(h.cluster.now, view, &sent) })
 }
 
+func containsKey(keys model.FeedKeys, id model.TraceID) bool {
+	for index := range keys.Len() {
+		if keys.At(index) == id.FeedKey() {
+			return true
+		}
+	}
+	return false
+}
+
 func (h *simulatedHost) matchTrace(id model.TraceID, section *model.Feed) {
-	state := &h.traces[id[15]]
-	for index := range section.Keys.Len() {
-		if section.Keys.At(index) != id.FeedKey() {
-			continue
-		}
-		if state.isWatched = true; state.summary != nil && !state.summary.isStored {
-			h.pinMatch(id, section.FeedHeader)
-		}
-		if state.overwrittenAt != 0 {
-			h.ack.Overwritten = append(h.ack.Overwritten, model.OverwrittenTrace{Hash: id.Hash(), Age: h.getAge(state.overwrittenAt)})
+	state, isReported := &h.traces[id[15]], containsKey(section.Keys, id)
+	if !isReported && !containsKey(section.DeferredKeys, id) {
+		return
+	}
+	state.isDeferred, state.isWatched = !isReported && (state.isDeferred || !state.isWatched), true
+	switch {
+	case state.summary == nil || state.summary.isStored:
+	case isReported || h.isArenaFull:
+		h.pinMatch(id, section.FeedHeader)
+	case state.pin == nil:
+		h.createPin(id)
+		state.pin.isMatchOnly, state.pin.isWaiting = true, true
+	}
+	if state.overwrittenAt != 0 {
+		h.ack.Overwritten = append(h.ack.Overwritten, model.OverwrittenTrace{Hash: id.Hash(), Age: h.getAge(state.overwrittenAt)})
+	}
+}
+
+// wakePins asks for the grant of each waiting pin, as in a drain.
+func (h *simulatedHost) wakePins() {
+	for _, trace := range h.cluster.traces {
+		if pin := h.traces[trace.id[15]].pin; pin != nil && pin.isWaiting {
+			pin.isWaiting = false
+			h.sendReport(trace.id, h.cluster.term, model.ReportReminder, false)
 		}
 	}
 }

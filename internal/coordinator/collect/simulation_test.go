@@ -27,19 +27,29 @@ const maxFailureCount = 10
 // TestSimulation runs the engine under seeded schedules of requests and faults.
 func TestSimulation(t *testing.T) { checkSchedules(t) }
 
+func TestSimulationWithDeferral(t *testing.T) {
+	checkSchedules(t, func(s *randomSchedule) {
+		share := []float64{0.5, 1}[s.random.IntN(2)]
+		s.isDeferred, s.grantsStartAt = func() bool { return s.drawBool(share) }, s.drawDuration(s.drawDuration(4*time.Minute))
+		s.endsAt = s.grantsStartAt
+	})
+}
+
 // The first two requests have the same feed key, so the trigger of one is a false match for the other.
 func TestSimulationWithSharedKey(t *testing.T) {
 	first, second := model.TraceID{0, 0x0f, 0x28, 0xfc}, model.TraceID{0, 0x06, 0x67, 0x07, 15: 1}
 	require.Equal(t, first.FeedKey(), second.FeedKey())
-	checkSchedules(t, first, second)
+	checkSchedules(t, func(s *randomSchedule) {
+		s.traceIDs, s.isDeferred, s.grantsStartAt = []model.TraceID{first, second}, func() bool { return s.drawBool(0.2) }, 20*time.Second
+	})
 }
 
-func checkSchedules(t *testing.T, traceIDs ...model.TraceID) {
+func checkSchedules(t *testing.T, options ...func(*randomSchedule)) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	outcomes := make(map[string]int)
 	failureCount := 0
 	for offset := range *scheduleCount {
-		schedule := checkSchedule(t, *firstSeed+offset, getBusyTick(*firstSeed+offset), traceIDs...)
+		schedule := checkSchedule(t, *firstSeed+offset, getBusyTick(*firstSeed+offset), options...)
 		if failureCount += min(len(schedule.violations), 1); failureCount == maxFailureCount {
 			t.Fatalf("stopped after %d failures in %d schedules", failureCount, offset+1)
 		}
@@ -76,9 +86,9 @@ func TestRegressionSeeds(t *testing.T) {
 	}
 }
 
-func checkSchedule(t *testing.T, seed uint64, busyTick time.Duration, traceIDs ...model.TraceID) *randomSchedule {
+func checkSchedule(t *testing.T, seed uint64, busyTick time.Duration, options ...func(*randomSchedule)) *randomSchedule {
 	t.Helper()
-	schedule := runSchedule(seed, busyTick, traceIDs...)
+	schedule := runSchedule(seed, busyTick, options...)
 	if len(schedule.violations) > 0 {
 		t.Errorf("reproduce with -seed %d -schedules 1\n%s\nviolations:\n%s", seed, strings.Join(schedule.history, "\n"), strings.Join(schedule.violations, "\n"))
 	}
@@ -133,9 +143,11 @@ func newRandomSchedule(seed uint64, busyTick time.Duration) *randomSchedule {
 	return s
 }
 
-func runSchedule(seed uint64, busyTick time.Duration, traceIDs ...model.TraceID) *randomSchedule {
+func runSchedule(seed uint64, busyTick time.Duration, options ...func(*randomSchedule)) *randomSchedule {
 	s := newRandomSchedule(seed, busyTick)
-	s.traceIDs = traceIDs
+	for _, apply := range options {
+		apply(s)
+	}
 	s.onChange, s.onAcceptance = s.checkStatus, s.overwriteAfterAcceptance
 	s.hasHadFault = func(host *simulatedHost) bool { return s.faults[host].endsAt > 0 }
 	for range 1 + s.random.IntN(3) {
@@ -348,7 +360,7 @@ func (s *randomSchedule) drainHost(host *simulatedHost) {
 		}
 	}
 	s.scheduleAt(max(s.now, lastSpanAt+15*time.Second), func() {
-		if host.session != nil && !host.hasPins() {
+		if host.wakePins(); host.session != nil && !host.hasPins() {
 			s.logEvent("%s leaves", host.Name)
 			s.faults[host].endsAt = manifest.MaxTime
 			host.leaveFleet(lastSpanAt)

@@ -52,6 +52,8 @@ type trace struct {
 	triggerIndex uint64
 	// fedAt is the time up to which the current hosts must have answered before a revision.
 	fedAt time.Duration
+	// collectedUntil is the fedAt of the last round that had all that its hosts could deliver in time.
+	collectedUntil time.Duration
 	// openedAt is when the trace last stopped being idle, and writeAt the earliest time of its next revision.
 	openedAt, writeAt time.Duration
 	// parkedUntil ends stateParked.
@@ -62,8 +64,8 @@ type trace struct {
 	hinted   []model.HostKey // The hosts that have been sent a hint, or have reported.
 
 	generation uint32 // Counts detached collections, which invalidates queued references to their members.
-	// The trace counts in Stats.AwaitingTraces, counts in lateLoads.loadingCount, and is in lateLoads.queue.
-	isAwaiting, isLateLoad, isLoadQueued bool
+	// The trace counts in Stats.CreditedTraces, in Stats.GrantedTraces and in lateLoads.loadingCount, and is in lateLoads.queue.
+	isCredited, isGranted, isLateLoad, isLoadQueued bool
 	// isUncounted says that Effects.CountFinished gets the trace after its eviction.
 	isUncounted bool
 	isUnsettled bool // It counts in Stats.UnsettledTraces.
@@ -78,7 +80,10 @@ type submission struct {
 	answerAt  time.Duration
 	requester Requester // Nil once it is answered, and for a nameless or resumed trigger.
 	progress  submissionProgress
-	// resumed is not nil for a trigger that an earlier leader committed.
+	// deferredAt and grantedAtUnixMicro are zero unless the trigger was deferred. fedAt is then that of its grant.
+	deferredAt         time.Duration
+	grantedAtUnixMicro int64
+	// resumed is not nil for a trigger that was pending before its key entered the feed: at an election, or at its grant.
 	resumed *resumption
 }
 
@@ -90,8 +95,11 @@ const (
 	submissionWritten                    // A revision has the current hosts' answers to it.
 )
 
-// resumption holds the times of a trace that was pending at the election.
-type resumption struct{ pendingSince, triggeredAt time.Duration }
+// resumption holds the times of such a trace.
+type resumption struct {
+	pendingSince, triggeredAt time.Duration
+	position                  uint64 // Of its key in the feed.
+}
 
 // collection holds the records of a trace that exchanges messages with its hosts.
 type collection struct {
@@ -116,7 +124,8 @@ type collection struct {
 	lostAnswersSince time.Duration
 	// wasWatched says that the trace is unchanged since a revision for which every host had watched its key.
 	wasWatched bool
-	// hasStaleAnswers says that the tracker may have forgotten an overwrite before the first fold.
+	// hasStaleAnswers says that the tracker may have forgotten an overwrite before the first fold, or the feed the key before
+	// the first revision.
 	hasStaleAnswers bool
 }
 
@@ -137,6 +146,7 @@ type previousRevision struct {
 	storedAtUnixMicro        int64
 	firstFinishedAtUnixMicro int64
 	watchedUntilUnixMicro    int64
+	grantedAtUnixMicro       int64
 }
 
 // extendPeriod makes the period include a record or a trigger of a host.

@@ -1,8 +1,10 @@
 package collect
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
@@ -13,44 +15,58 @@ import (
 func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, index uint64, trigger model.Trigger, requester Requester) {
 	e.now = now
 	added := &submission{Trigger: trigger, index: index, fedAt: e.tracker.AddTrigger(now, id, index), answerAt: now + maxAnswerDelay}
+	if trigger.Name != "" {
+		added.requester, e.unanswered = requester, append(e.unanswered, added)
+	}
+	if t := e.startSubmission(id, added); trigger.Name != "" && !trigger.FromCoordinator {
+		e.sendHint(t, model.HashHostName(trigger.Host))
+	}
+}
+
+func (e *Engine) startSubmission(id model.TraceID, added *submission) *trace {
 	t := e.traces[id]
-	if t != nil && t.state == stateParked && trigger.Name != "" { // A restore or a deletion may have changed the stored trace.
+	if t != nil && t.state == stateParked && added.Name != "" { // A restore or a deletion may have changed the stored trace.
 		e.setState(t, stateQueued)
 	} else if t == nil {
 		t = e.createTrace(id)
 	}
-	if trigger.Name != "" {
-		added.requester, e.unanswered = requester, append(e.unanswered, added)
+	if e.addSubmission(t, added); t.state == stateQueued {
+		e.startLoad(t, Load{NeedsReadIndex: added.Name == ""})
 	}
-	e.addSubmission(t, added)
-	if t.state == stateQueued {
-		e.startLoad(t, Load{NeedsReadIndex: trigger.Name == ""})
-	}
-	if trigger.Name != "" && !trigger.FromCoordinator {
-		e.sendHint(t, model.HashHostName(trigger.Host))
-	}
+	return t
 }
 
 // ResumeTrace continues a trace that was pending at the election. The feed's replay brings the answers to its triggers, unless a
 // revision has them. The hosts remind the leader of their other reports.
 func (e *Engine) ResumeTrace(pending *shard.PendingTrace) {
+	if pending.Deferral == shard.Deferred {
+		e.resumeDeferred(pending)
+		return
+	}
 	t := e.createTrace(pending.TraceID)
-	resumed := &resumption{pending.PendingSince, pending.TriggeredAt}
+	resumed := &resumption{pending.PendingSince, pending.TriggeredAt, pending.TriggerIndex}
 	for _, trigger := range pending.Triggers {
 		index := max(pending.TriggerIndex, e.tracker.GetResumePosition()+1)
-		e.addSubmission(t, &submission{Trigger: trigger, index: index, fedAt: e.tracker.GetNextSectionTime(e.now), resumed: resumed})
+		added := &submission{Trigger: trigger, index: index, fedAt: e.tracker.GetNextSectionTime(e.now), resumed: resumed}
+		if pending.Deferral == shard.Granted {
+			added.deferredAt, added.grantedAtUnixMicro = added.fedAt, e.GetWallTime().UnixMicro()
+		}
+		e.addSubmission(t, added)
 		if trigger.Name == "" && trigger.Host != "" { // An earlier release named the host that had reported new records.
 			e.queueReport(t, receipt{host: e.tracker.GetHost(trigger.Host)}, entryMatch, nil)
 		}
 	}
-	t.triggerIndex, t.openedAt = e.tracker.GetPosition(), pending.PendingSince
+	if t.triggerIndex, t.openedAt = e.tracker.GetPosition(), pending.PendingSince; pending.Deferral == shard.Granted {
+		t.openedAt = pending.TriggeredAt
+	}
 	e.startLoad(t, Load{NeedsReadIndex: true})
 }
 
 func (e *Engine) addSubmission(t *trace, added *submission) {
-	if t.logState == logIdle {
+	if t.logState == logIdle || added.deferredAt != 0 && t.last.Manifest == nil && t.collection == nil {
 		t.openedAt = e.now
 	}
+	setCounted(&t.isCredited, t.isCredited || added.Name != "", &e.stats.CreditedTraces)
 	e.setLogState(t, logPending)
 	if t.state == stateParked {
 		e.setState(t, stateOpen)
@@ -89,7 +105,7 @@ func (e *Engine) applySubmissions(t *trace) {
 		switch {
 		case added.Name != "" && !added.IsResubmissionOf(t.triggers):
 			e.applyTrigger(t, added)
-		case added.resumed != nil:
+		case added.resumed != nil && added.resumed.pendingSince <= e.startedAt:
 			t.lostAnswersSince = min(t.lostAnswersSince, added.resumed.pendingSince)
 		case added.Name == "":
 			e.applyRenewal(t, added.fedAt)
@@ -103,8 +119,12 @@ func (e *Engine) applyTrigger(t *trace, added *submission) {
 	if added.resumed != nil {
 		triggeredAt = added.resumed.triggeredAt
 	}
+	facts.DeferredAt, t.previous.grantedAtUnixMicro = added.deferredAt, cmp.Or(added.grantedAtUnixMicro, t.previous.grantedAtUnixMicro)
 	if len(t.triggers) == 0 && t.previous.number == 0 {
 		t.previous.acceptedAtUnixMicro, facts.Start = added.AcceptedAtUnixMicro, triggeredAt-model.LateWindow
+		if added.resumed != nil {
+			facts.Start = added.resumed.pendingSince - model.LateWindow
+		}
 	}
 	if t.extendPeriod(e.tracker.CorrectTime(triggeredAt), added.Host); added.FromCoordinator {
 		t.latestHost = ""
@@ -117,7 +137,7 @@ func (e *Engine) applyTrigger(t *trace, added *submission) {
 // applyRenewal says that the key has entered the feed again. A host that had stopped watching it must answer the new one.
 func (e *Engine) applyRenewal(t *trace, fedAt time.Duration) {
 	if t.facts.TriggeredAt < e.tracker.GetWatchStart() {
-		t.facts.TriggeredAt = fedAt
+		t.facts.TriggeredAt, t.facts.DeferredAt = fedAt, 0
 	}
 	t.facts.FedAt, t.renewingSince = fedAt, never
 	t.markModified(e.now)
@@ -127,7 +147,7 @@ func (e *Engine) applyRenewal(t *trace, fedAt time.Duration) {
 // the trace is pending, although the coverage log has its proof. So every host must acknowledge the trace again.
 func (e *Engine) applyLostAnswers(t *trace) {
 	if t.lostAnswersSince != manifest.MaxTime && t.previous.number > 0 && e.tracker.HasLostAnswersSince(t.lostAnswersSince) {
-		t.facts.TriggeredAt = max(t.facts.TriggeredAt, t.fedAt)
+		t.facts.TriggeredAt, t.facts.DeferredAt = max(t.facts.TriggeredAt, t.fedAt), 0
 		t.markModified(e.now)
 	}
 	t.lostAnswersSince = manifest.MaxTime
@@ -141,8 +161,23 @@ func (e *Engine) isWatchProved(facts *manifest.Facts) bool {
 	return facts.End-facts.FedAt <= maxWatchLead || facts.FedAt >= e.tracker.GetWatchStart() && e.tracker.GetWatermark().Covers(facts)
 }
 
+// hasLostKey reports whether the feed has discarded the key of a trigger that no revision has. A host that has missed it would not be listed.
+func (e *Engine) hasLostKey(t *trace) bool {
+	if len(t.submissions) == 0 || t.renewingSince != never {
+		return false
+	}
+	last := t.submissions[len(t.submissions)-1]
+	if last.Name == "" || last.progress == submissionWritten {
+		return false
+	}
+	if last.resumed != nil {
+		return e.tracker.HasDiscarded(last.resumed.position)
+	}
+	return e.now-last.fedAt > feed.OverwriteRetention && e.tracker.HasDiscarded(last.index) // The age saves a lock.
+}
+
 // renewIfUnwatched reports whether the trace waits for its key to enter the feed again. That is needed if a host may have stopped
-// watching it, or if the tracker may have forgotten an overwrite before the first fold.
+// watching it, or if its answers are stale.
 func (e *Engine) renewIfUnwatched(t *trace) bool {
 	facts := &t.facts
 	isUnwatched := !t.wasWatched && facts.End-facts.FedAt > maxWatchLead && facts.FedAt < e.tracker.GetWatchStart()

@@ -1,6 +1,7 @@
 package collect
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -113,6 +114,13 @@ func (e *Engine) listGaps(t *trace, hasStatus, isWhole bool) []manifest.Missing 
 	return missing
 }
 
+func (c *collection) getLatestAcceptance() (unixMicro int64) {
+	for _, trigger := range c.triggers {
+		unixMicro = max(unixMicro, trigger.AcceptedAtUnixMicro)
+	}
+	return unixMicro
+}
+
 func (c *collection) listAwaitedHosts() (names []string) {
 	for index := range c.members {
 		if c.members[index].isAwaited() {
@@ -126,7 +134,7 @@ func (c *collection) listAwaitedHosts() (names []string) {
 func (e *Engine) describeTrace(t *trace, gaps []manifest.Missing, hasStatus bool) *manifest.Manifest {
 	described, revision, facts, previous := &e.writeScratch.described, &e.writeScratch.revision, &t.facts, &t.previous
 	t.evidence.GetFacts(facts)
-	facts.Start = min(facts.Start, facts.DueFrom) // A late root with a wrong clock seems younger than its trigger.
+	facts.Start = min(facts.Start, facts.DueFrom, cmp.Or(facts.DeferredAt, manifest.MaxTime)) // A late root with a wrong clock seems younger than its trigger.
 	facts.IsEdgeRequest = len(gaps) == 0 && t.evidence.IsDatedEdgeRequest()
 	facts.WrittenAt, facts.ExportWait = e.now, e.exportWait
 
@@ -145,8 +153,11 @@ func (e *Engine) describeTrace(t *trace, gaps []manifest.Missing, hasStatus bool
 	}
 	described.StoredAtUnixMicro, described.FirstFinishedAtUnixMicro = e.GetWallTime().UnixMicro(), previous.firstFinishedAtUnixMicro
 	// A revision in a storm promises less than an earlier one, whose key stays reserved.
-	watchDuration := max(facts.FedAt+e.tracker.GetPromisedWindow(e.exportWait)-e.now, 0)
-	described.WatchedUntilUnixMicro = max(described.StoredAtUnixMicro+watchDuration.Microseconds(), previous.watchedUntilUnixMicro)
+	watchedUntil := described.StoredAtUnixMicro + max(facts.FedAt+e.tracker.GetPromisedWindow(e.exportWait, false)-e.now, 0).Microseconds()
+	if facts.DeferredAt != 0 { // Hosts may have stopped watching the key before its grant.
+		watchedUntil = t.getLatestAcceptance() + e.tracker.GetPromisedWindow(e.exportWait, true).Microseconds()
+	}
+	described.WatchedUntilUnixMicro, described.GrantedAtUnixMicro = max(watchedUntil, previous.watchedUntilUnixMicro), previous.grantedAtUnixMicro
 
 	revision.Shared = e.addExceptions(t, described)
 	if described.Status = model.StatusCollecting; hasStatus {
@@ -163,7 +174,7 @@ func (e *Engine) addExceptions(t *trace, described *manifest.Manifest) (shared [
 	facts, previous := &described.Facts, &t.previous
 	isNewPeriod := previous.number == 0 || previous.status == model.StatusCollecting || // The log may lack the losses of a partial one.
 		facts.TriggeredAt != previous.facts.TriggeredAt || facts.Start < previous.facts.Start-maxStartDrift
-	ofFleet, hasGap := e.tracker.GetExceptions(facts, isNewPeriod), described.HasGap()
+	ofFleet, hasGap := e.tracker.GetExceptions(facts, isNewPeriod && !e.tracker.HadHistoryAtDeferral(facts)), described.HasGap()
 	isIrrelevant := func(exception manifest.Exception) bool { return !exception.AppliesTo(facts, hasGap) }
 	earlier := *facts
 	earlier.WrittenAt = previous.facts.WrittenAt

@@ -8,6 +8,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
 	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
 
 // This file reports the event loop's measurements to admission.
@@ -20,16 +21,7 @@ const (
 	nodeBudgetDivisor, minBudgetDivisor = 12, 24
 	// recoveryDuration is the time after a host has lagged in which its pin pressure refuses no other host's triggers.
 	recoveryDuration = 30 * time.Second
-	// minHistory bounds the weight of one host in the mean of averagedSampleCount samples.
-	minHistory          = 500 * time.Millisecond
-	averagedSampleCount = 256
 )
-
-// pinSamples is the state of the sampling of reports.
-type pinSamples struct {
-	skippedCount int
-	evictionRate float64 // admission.Backlog.EvictionRate.
-}
 
 // getDataBudget returns the span data that one of leaderCount shards may hold. A memoryLimitBytes of zero means no limit.
 func getDataBudget(memoryLimitBytes, leaderCount int64) int64 {
@@ -41,61 +33,42 @@ func getDataBudget(memoryLimitBytes, leaderCount int64) int64 {
 }
 
 func (l *eventLoop) reportBacklog() {
-	budget := getDataBudget(l.options.MemoryLimitBytes, l.options.LeaderCount.Load())
-	l.engine.SetDataBudget(max(budget-l.segments.countBytes(), 0))
+	dataBudget := getDataBudget(l.options.MemoryLimitBytes, l.options.LeaderCount.Load())
+	l.engine.SetDataBudget(max(dataBudget-l.segments.countBytes(), 0))
 	stats := l.engine.GetStats()
 	l.unsettledCount.Store(int64(stats.UnsettledTraces))
 	backlog := admission.Backlog{
-		Traces:          stats.AwaitingTraces + l.countOverdueTriggers(),
-		Bytes:           stats.UnfetchedBytes + l.segments.countBytes(),
-		InboxDelay:      l.now - l.handledUntil,
-		SchedulingDelay: l.options.Hub.GetSchedulingDelay(),
-		HostLag:         l.tracker.GetHostLag(),
-		MemoryLoad:      l.options.GetMemoryLoad(),
-		EvictionRate:    l.samples.evictionRate,
-		LeaderCount:     int(l.options.LeaderCount.Load()),
+		CreditedTraces: stats.CreditedTraces, GrantedTraces: stats.GrantedTraces, DeferredTraces: l.options.State.CountDeferred(),
+		Bytes: stats.UnfetchedBytes + l.segments.countBytes(), MemoryLoad: l.options.GetMemoryLoad(), HostLag: l.tracker.GetHostLag(),
+		LeaderCount: int(l.options.LeaderCount.Load()), ProcessorCount: budget.GetProcessorCount(), MaxDeferral: time.Duration(l.settings.MaxDeferral),
 	}
-	l.hasReportedBacklog = backlog.Traces+stats.ActiveTraces > 0
+	var backlogCount, promotedCount int
+	var drainTime time.Duration
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
-		unstartedCount := l.intake.submittedCount - l.startedCount
-		backlog.Traces += unstartedCount
-		stats.ActiveTraces += unstartedCount
+		backlog.CreditedTraces, backlog.UnstartedTriggers = backlog.CreditedTraces+l.intake.unstartedCredits, l.intake.unstartedCount
+		controller.RecordStored(now, l.engine.TakeReleasedCount(), l.storedBytes)
 		controller.SetBacklog(now, backlog)
-		l.load = controller.GetLoad()
+		l.load, drainTime = controller.GetLoad(), controller.GetDrainTime()
 		l.tracker.SetGrants(controller.GetGrants())
+		backlogCount, promotedCount = controller.CountGrantable()
 	})
-	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), l.load, backlog, stats)
+	l.engine.GrantTraces(backlogCount, promotedCount)
+	l.hasReportedBacklog = backlog.UnstartedTriggers+stats.ActiveTraces > 0
+	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), l.load, drainTime, backlog, stats)
 	l.options.Metrics.pinRequests.Add(float64(l.pinRequestCount))
-	l.pinRequestCount = 0
+	l.options.Metrics.deferredTriggers.Add(float64(l.deferredCount))
+	l.pinRequestCount, l.deferredCount, l.storedBytes = 0, 0, 0
 }
 
-// countOverdueTriggers counts the triggers whose acceptance a gateway or its link delays. A few slow hosts cause a shorter wait.
-func (l *eventLoop) countOverdueTriggers() (count int) {
-	if l.tracker.IsResyncing() { // The hosts may be dead, and a silent host causes no refusal.
-		return 0
-	}
-	settledAt := l.tracker.GetSettledTime()
-	for _, batch := range l.unaccepted {
-		if batch.fedAt > settledAt && l.now-batch.fedAt >= l.tracker.GetSettleTimeout() {
-			count += len(batch.waiters)
-		}
-	}
-	return count
-}
-
-// samplePin records the history of a host that has reported a trace, and makes the trace's trigger names answer for the
-// host's pin pressure. Reading the host's status misses the cache, so a busy node skips one report for each millisecond
-// of its tick.
+// samplePin makes the trigger names of a trace answer for the pin pressure of a host that has reported it. Reading the host's status
+// misses the cache, so a busy node skips one report for each millisecond of its tick.
 func (l *eventLoop) samplePin(host *fleetHost, id model.TraceID) {
-	if l.samples.skippedCount < int(l.tracker.Tick.Milliseconds()) {
-		l.samples.skippedCount++
+	if l.skippedPinCount < int(l.tracker.Tick.Milliseconds()) {
+		l.skippedPinCount++
 		return
 	}
-	status, evictionRate := host.agent.GetStatus(), 0.0
-	if status.Wrapped {
-		evictionRate = 1 / max(status.SpanHistory, minHistory).Seconds()
-	}
-	l.samples = pinSamples{evictionRate: l.samples.evictionRate + (evictionRate-l.samples.evictionRate)/averagedSampleCount}
+	status := host.agent.GetStatus()
+	l.skippedPinCount = 0
 	if admission.IsChargeable(status.PinPressure) && l.now-host.view.GetLagTime() >= recoveryDuration {
 		triggers, pressure := l.options.State.GetTriggers(id), status.PinPressure
 		l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {

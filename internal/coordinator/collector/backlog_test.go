@@ -18,23 +18,18 @@ import (
 	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
-func TestMeasurementsOfTheEventLoopCauseRefusals(t *testing.T) {
-	batch := &triggerBatch{waiters: make([]waiter, 100_000)}
+func TestMeasurementsOfTheEventLoopDeferOrRefuseTriggers(t *testing.T) {
 	for _, test := range []struct {
+		expected      admission.Decision
 		expectedCause string
 		addBacklog    func(*eventLoop)
 	}{
-		{"", func(l *eventLoop) { batch.fedAt, l.unaccepted = l.now, []*triggerBatch{batch} }},
-		{"traces", func(l *eventLoop) { batch.fedAt, l.unaccepted = l.now-time.Second, []*triggerBatch{batch} }},
-		{"", func(l *eventLoop) { // The batch waits only for storage.
-			batch.fedAt, l.unaccepted = l.now-time.Second, []*triggerBatch{batch}
-			l.options.Hub.Close()
-			l.tracker.SendDueSections(l.now, true)
-		}},
-		{"traces", func(l *eventLoop) { l.intake.submittedCount = len(batch.waiters) }},
-		{"inbox_delay", func(l *eventLoop) { l.handledUntil -= 2 * time.Second }},
-		{"memory", func(l *eventLoop) { l.options.GetMemoryLoad = func() float64 { return 2 } }},
-		{"host_lag", func(l *eventLoop) {
+		{admission.DecisionCollect, "", func(*eventLoop) {}},
+		{admission.DecisionDefer, "", func(l *eventLoop) { l.intake.unstartedCredits = 100_000 }},
+		{admission.DecisionDefer, "", func(l *eventLoop) { l.options.GetMemoryLoad = func() float64 { return 2 } }},
+		{admission.DecisionRefuse, "uncommitted", func(l *eventLoop) { l.intake.unstartedCount = 1_000_000 }},
+		{admission.DecisionRefuse, "max_deferral", func(l *eventLoop) { l.intake.unstartedCredits, l.settings.MaxDeferral = 100_000, 0 }},
+		{admission.DecisionRefuse, "host_lag", func(l *eventLoop) {
 			l.tracker.OpenSession(l.now, l.tracker.SetHost(l.now, feed.Registration{Name: "a"}), 1, 1, 1)
 			ack := new(model.GatewayAck)
 			for index := range ack.Lags {
@@ -50,13 +45,14 @@ func TestMeasurementsOfTheEventLoopCauseRefusals(t *testing.T) {
 		}
 		defer options.Hub.Close()
 		options.LeaderCount.Add(1)
-		l := newEventLoop(t.Context(), options, &Collector{inbox: new(inbox), intake: newIntake(options, nil, 0)}, nil, new(sync.WaitGroup))
+		l := newEventLoop(t.Context(), options, &Collector{inbox: new(inbox), intake: newIntake(options, nil)}, nil, new(sync.WaitGroup))
 		l.handledUntil = l.now
 		test.addBacklog(l)
 		l.reportBacklog()
 		for range 100 {
 			l.intake.controller.Admit(0, "storm", "", 0)
 		}
+		require.Equal(t, test.expected, l.intake.controller.Admit(0, "storm", "", 0))
 		require.Equal(t, test.expectedCause, l.intake.controller.GetRefusalCause())
 	}
 }

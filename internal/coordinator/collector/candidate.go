@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
@@ -36,9 +37,13 @@ func (in *intake) submitCandidate(c candidate) {
 // considerLocked adds c to a batch, or returns its refusal. If only the estimate of other nodes' admissions exhausts the
 // name's limit, it repeats the decision after their reports instead.
 func (in *intake) considerLocked(now time.Time, c *candidate) (outcome model.Outcome, isRefused bool) {
-	if outcome = in.admitLocked(now, &c.request, c.originPressure); outcome == model.OutcomeAccepted {
+	if outcome = in.admitLocked(now, &c.request, c.originPressure); outcome.IsAccepted() {
 		c.trigger.AcceptedAtUnixMicro, c.trigger.ID, c.trigger.Weight = now.UnixMicro(), c.request.ID, c.request.Weight
-		in.appendLocked(c.request.TraceID, c.trigger, c.recipient)
+		added := shard.Submission{TraceID: c.request.TraceID, Trigger: c.trigger}
+		if outcome == model.OutcomeAcceptedUnstored {
+			added.Deferral = shard.Deferred
+		}
+		in.appendLocked(added, c.recipient)
 		return outcome, false
 	}
 	return outcome, outcome != model.OutcomeLimited || c.deferralCount == maxDeferralCount || !in.deferCandidate(*c)

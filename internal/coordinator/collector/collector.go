@@ -81,7 +81,7 @@ func Start(options Options, publish func(*Collector), goroutines *sync.WaitGroup
 	options.proposer = newProposer(&options)
 	collector := &Collector{cancel: cancel, stopped: ctx.Done(), proposer: options.proposer, inbox: &inbox{clock: options.Clock, wake: wait.NewSignal()}}
 	pending := options.State.ListPending()
-	collector.intake = newIntake(&options, collector.inbox, len(pending))
+	collector.intake = newIntake(&options, collector.inbox)
 	publish(collector)
 	loop := newEventLoop(ctx, &options, collector, pending, goroutines)
 	options.proposer.prependRecord(loop.tracker.TakeRecord(loop.now))
@@ -138,6 +138,21 @@ func (c *Collector) HandleApplied(index uint64, command *shard.Command) {
 func (c *Collector) GetLoad() (load float64) {
 	c.intake.updateAdmission(func(controller *admission.Controller, _ time.Duration) { load = controller.GetLoad() })
 	return load
+}
+
+// GetDrainTime returns the expected time for the deferred traces.
+func (c *Collector) GetDrainTime() (drainTime time.Duration) {
+	c.intake.updateAdmission(func(controller *admission.Controller, _ time.Duration) { drainTime = controller.GetDrainTime() })
+	return drainTime
+}
+
+// PromoteTraces moves those of ids that are deferred to the front of the backlog.
+func (c *Collector) PromoteTraces(ids []model.TraceID) {
+	c.inbox.addAction(func(loop *eventLoop) {
+		for _, id := range ids {
+			loop.engine.PromoteTrace(id)
+		}
+	})
 }
 
 // CountUnsettled returns the count of traces that are no longer pending, and await their first status.

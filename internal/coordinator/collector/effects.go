@@ -5,6 +5,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
@@ -32,7 +33,7 @@ func (l *eventLoop) SendRelease(view *feed.Host, release *model.Release) {
 func (l *eventLoop) SendFeed(section *model.Feed) {
 	l.outbox.sendAll()
 	l.options.Hub.SendFeed(section)
-	l.options.Metrics.feedKeys.Add(float64(section.Keys.Len()))
+	l.options.Metrics.feedKeys.Add(float64(section.Keys.Len() + section.DeferredKeys.Len()))
 }
 
 func (l *eventLoop) SendReplay(view *feed.Host, section *model.Feed) {
@@ -53,7 +54,13 @@ func (l *eventLoop) StoreRevision(revision *model.Revision) {
 	l.segments.addRevision(l.ctx, revision)
 }
 
-func (l *eventLoop) RenewKey(id model.TraceID) { l.intake.renewKey(id) }
+func (l *eventLoop) RenewKey(id model.TraceID) { l.intake.submitNameless(id, shard.NotDeferred) }
+
+func (l *eventLoop) GrantTrace(id model.TraceID) { l.intake.submitNameless(id, shard.Granted) }
+
+func (l *eventLoop) GetPending(id model.TraceID) shard.PendingTrace {
+	return l.options.State.GetPending(id)
+}
 
 func (l *eventLoop) GetTraceState(id model.TraceID) status.State {
 	return l.options.State.GetTraceState(id)

@@ -12,6 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
 
 const (
@@ -100,7 +101,7 @@ func decodeTriggerRequests(messages []hub.Message, request *model.TriggerRequest
 type triggerBatch struct {
 	submissions []shard.Submission
 	waiters     []waiter
-	fedAt       time.Duration // The shard time of its keys, once the event loop has them.
+	creditCount int // Of the submissions that have credit.
 }
 
 // intake admits triggers and proposes them in batches. A refusal does not wait for the event loop.
@@ -114,14 +115,17 @@ type intake struct {
 	// batches holds the uncommitted batches in order. The first proposedCount of them are proposed.
 	batches       []*triggerBatch
 	proposedCount int
-	// submittedCount counts the triggers that were ever added to a batch.
-	submittedCount int
-	request        model.TriggerRequest
-	refusals       refusalBatch
+	// unstarted counts the submissions that the engine has not been passed, and unstartedCredits those of them that have credit.
+	unstartedCount, unstartedCredits int
+	request                          model.TriggerRequest
+	refusals                         refusalBatch
 }
 
-func newIntake(options *Options, inbox *inbox, pendingCount int) *intake {
-	controller := admission.NewController(options.Throughput.GetTime(time.Now()), options.Throughput, pendingCount)
+func newIntake(options *Options, inbox *inbox) *intake {
+	backlog := admission.Backlog{
+		LeaderCount: int(options.LeaderCount.Load()) + 1, ProcessorCount: budget.GetProcessorCount(), MaxDeferral: time.Duration(options.GetSettings().MaxDeferral),
+	}
+	controller := admission.NewController(options.Throughput.GetTime(time.Now()), options.Throughput, backlog)
 	return &intake{options: options, inbox: inbox, controller: controller}
 }
 
@@ -164,16 +168,17 @@ func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan 
 	return result
 }
 
-// renewKey submits a nameless trigger, which is exempt from admission.
-func (in *intake) renewKey(id model.TraceID) {
+// submitNameless submits a trigger that is exempt from admission.
+func (in *intake) submitNameless(id model.TraceID, deferral shard.Deferral) {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	if !in.closed {
-		in.appendLocked(id, model.Trigger{AcceptedAtUnixMicro: time.Now().UnixMicro()}, waiter{})
+		in.appendLocked(shard.Submission{TraceID: id, Trigger: model.Trigger{AcceptedAtUnixMicro: time.Now().UnixMicro()}, Deferral: deferral}, waiter{})
 	}
 }
 
-// admitLocked returns OutcomeAccepted if the request is to be proposed, and otherwise the answer.
+// admitLocked returns OutcomeAccepted if the request is to be collected, OutcomeAcceptedUnstored if it is to be deferred, and otherwise
+// the answer.
 func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, originPressure float64) model.Outcome {
 	switch {
 	case in.closed:
@@ -185,29 +190,35 @@ func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, orig
 }
 
 func (in *intake) checkCapacityLocked(now time.Time, request *model.TriggerRequest, originPressure float64) model.Outcome {
-	switch {
-	case !in.options.Store.HasCapacity():
+	if !in.options.Store.HasCapacity() {
 		if in.options.Store.CheckBackend() != nil {
 			return model.OutcomeUnknown
 		}
 		return model.OutcomeStorageFull
-	case in.controller.Admit(in.options.Throughput.GetTime(now), request.Name, request.Service, originPressure):
+	}
+	switch in.controller.Admit(in.options.Throughput.GetTime(now), request.Name, request.Service, originPressure) {
+	case admission.DecisionCollect:
 		return model.OutcomeAccepted
+	case admission.DecisionDefer:
+		return model.OutcomeAcceptedUnstored
+	case admission.DecisionRefuse:
 	}
 	in.options.Metrics.refusalCauses.WithLabelValues(in.controller.GetRefusalCause()).Inc()
 	return model.OutcomeOverloaded
 }
 
-func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipient waiter) {
+func (in *intake) appendLocked(added shard.Submission, recipient waiter) {
 	if len(in.batches) == in.proposedCount || len(in.batches[len(in.batches)-1].waiters) == maxTriggersPerProposal {
 		in.batches = append(in.batches, &triggerBatch{})
 		in.options.proposer.wake.Notify()
 	}
 	batch := in.batches[len(in.batches)-1]
-	recipient.name = trigger.Name
-	batch.submissions = append(batch.submissions, shard.Submission{TraceID: id, Trigger: trigger})
-	batch.waiters = append(batch.waiters, recipient)
-	in.submittedCount++
+	recipient.name = added.Trigger.Name
+	batch.submissions, batch.waiters = append(batch.submissions, added), append(batch.waiters, recipient)
+	if in.unstartedCount++; added.Deferral == shard.NotDeferred && recipient.name != "" {
+		batch.creditCount++
+		in.unstartedCredits++
+	}
 }
 
 // queueBatches closes the open batches and passes them to the proposer.
@@ -229,6 +240,7 @@ func (in *intake) removeBatch(batch *triggerBatch) {
 	if !in.closed {
 		in.batches = slices.DeleteFunc(in.batches, func(other *triggerBatch) bool { return other == batch })
 		in.proposedCount--
+		in.unstartedCount, in.unstartedCredits = in.unstartedCount-len(batch.submissions), in.unstartedCredits-batch.creditCount
 	}
 }
 

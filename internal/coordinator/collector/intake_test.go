@@ -3,6 +3,7 @@ package collector
 import (
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
@@ -89,7 +91,9 @@ func TestEveryRequestOfARefusalBatchCountsTowardsAGrant(t *testing.T) {
 	defer leader.Close()
 	defer agentSocket.Close()
 	session := &hub.Session{Channel: wire.Channel{Conn: leader}}
-	in := newIntake(&Options{Metrics: NewMetrics(prometheus.NewRegistry()), Throughput: admission.NewThroughput(time.Now())}, nil, 0)
+	in := newIntake(&Options{
+		Metrics: NewMetrics(prometheus.NewRegistry()), Throughput: admission.NewThroughput(time.Now()), LeaderCount: new(atomic.Int64), GetSettings: settings.NewDefault,
+	}, nil)
 	for range 1000 {
 		in.refusals.addResult(session, &model.TriggerRequest{TraceID: model.TraceID{1}, Name: "storm"}, model.OutcomeOverloaded)
 	}

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
 	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
@@ -46,12 +45,12 @@ type eventLoop struct {
 	timer        *time.Timer
 	wakeupAt     time.Duration // When timer fires.
 
-	unsettledCount     *atomic.Int64
-	startedCount       int // Triggers of this term that the engine has received.
-	load               float64
-	samples            pinSamples
-	hasReportedBacklog bool // Admission counts a backlog, which only a later tick removes.
-	pinRequestCount    int  // Not yet added to the metric.
+	unsettledCount                 *atomic.Int64
+	load                           float64
+	storedBytes                    int64 // Not yet passed to admission.
+	skippedPinCount                int
+	hasReportedBacklog             bool // Admission counts a backlog, which only a later tick removes.
+	pinRequestCount, deferredCount int  // Not yet added to their metrics.
 
 	unaccepted []*triggerBatch // Committed, in order.
 	accepted   acceptanceRun
@@ -186,20 +185,25 @@ func (l *eventLoop) applySettings() {
 
 func (l *eventLoop) addTriggers(index uint64, batch *triggerBatch) {
 	l.intake.removeBatch(batch)
-	l.startedCount += len(batch.submissions)
-	for i, submission := range batch.submissions {
-		l.engine.AddTrigger(l.now, submission.TraceID, index, submission.Trigger, &batch.waiters[i])
+	for i := range batch.submissions {
+		switch added := &batch.submissions[i]; added.Deferral {
+		case shard.NotDeferred:
+			l.engine.AddTrigger(l.now, added.TraceID, index, added.Trigger, &batch.waiters[i])
+		case shard.Deferred:
+			l.engine.AddDeferredTrigger(l.now, added.TraceID, index, added.Trigger, &batch.waiters[i])
+			l.deferredCount++
+		case shard.Granted:
+			l.engine.AddGrant(l.now, added.TraceID, index, added.Trigger.AcceptedAtUnixMicro)
+		}
 	}
-	batch.submissions, batch.fedAt, l.unaccepted = nil, l.tracker.GetNextSectionTime(l.now), append(l.unaccepted, batch)
+	batch.submissions, l.unaccepted = nil, append(l.unaccepted, batch)
 }
 
 func (l *eventLoop) finishSegment(committed *openSegment) {
 	l.segments.removeCommitted(committed)
 	defer l.segments.recycle(committed)
 	l.options.Metrics.storedBytes.Add(float64(committed.byteCount))
-	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
-		controller.RecordStored(now, committed.dataCount, committed.byteCount)
-	})
+	l.storedBytes += committed.byteCount
 	for ids := range slices.Chunk(committed.traceIDs, collect.PrefetchCount) {
 		l.engine.PrefetchTraces(ids)
 		l.engine.HandleCommitted(l.now, ids...)

@@ -3,6 +3,7 @@ package collector
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -36,6 +37,8 @@ type Metrics struct {
 	// nameCount is the size of byName.
 	nameCount atomic.Int64
 
+	deferredTriggers                                                                      prometheus.Counter
+	deferredTraces, drainTime                                                             *prometheus.GaugeVec
 	unstoredAnswers, reopened, pinRequests, storedBytes, feedKeys, replays, confirmedLoss prometheus.Counter
 	refusalCauses                                                                         *prometheus.CounterVec
 	revisions                                                                             [model.StatusIncomplete + 1]prometheus.Counter
@@ -54,19 +57,22 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"shard"})
 	}
 	metrics := &Metrics{
-		triggers:        prometheus.NewDesc("triggers_total", "Admission decisions.", []string{"name", "outcome"}, nil),
-		reopened:        newCounter("reopened_traces_total", "Revisions that follow an earlier one of their trace."),
-		unstoredAnswers: newCounter("unstored_answers_total", "Accepted triggers that were answered before their spans were stored."),
-		pinRequests:     newCounter("pin_requests_total", "Pin and fetch requests sent to agents."),
-		storedBytes:     newCounter("stored_bytes_total", "Bytes of committed segments, before replication."),
-		feedKeys:        newCounter("broadcast_fingerprints_total", "Triggers sent in the feed."),
-		replays:         newCounter("feed_replays_total", "Batches of the trigger feed that were repeated for one agent."),
-		confirmedLoss:   newCounter("confirmed_loss_total", "Revisions in which a record proves the loss of spans."),
-		parkedTraces:    newShardGauge("parked_traces", "Stored traces that a led shard keeps in memory for their late spans."),
-		load:            newShardGauge("load_ratio", "Backlog of a led shard relative to its limit. Refusals start at 1."),
-		activeTraces:    newShardGauge("active_traces", "Traces of a led shard with a trigger or a report that is not stored yet."),
-		hostLag:         newShardGauge("host_lag_seconds", "Time by which the hosts of most traces are behind the feed or their input."),
-		backlogBytes:    newShardGauge("backlog_bytes", "Pinned bytes that a led shard has not stored yet."),
+		triggers:         prometheus.NewDesc("triggers_total", "Admission decisions.", []string{"name", "outcome"}, nil),
+		reopened:         newCounter("reopened_traces_total", "Revisions that follow an earlier one of their trace."),
+		unstoredAnswers:  newCounter("unstored_answers_total", "Accepted triggers that were answered before their spans were stored."),
+		deferredTriggers: newCounter("deferred_triggers_total", "Accepted triggers that got no credit."),
+		deferredTraces:   newShardGauge("deferred_traces", "Traces of a led shard that wait on their hosts for a grant."),
+		drainTime:        newShardGauge("drain_seconds", "Expected time for the deferred traces of a led shard."),
+		pinRequests:      newCounter("pin_requests_total", "Pin and fetch requests sent to agents."),
+		storedBytes:      newCounter("stored_bytes_total", "Bytes of committed segments, before replication."),
+		feedKeys:         newCounter("broadcast_fingerprints_total", "Triggers sent in the feed."),
+		replays:          newCounter("feed_replays_total", "Batches of the trigger feed that were repeated for one agent."),
+		confirmedLoss:    newCounter("confirmed_loss_total", "Revisions in which a record proves the loss of spans."),
+		parkedTraces:     newShardGauge("parked_traces", "Stored traces that a led shard keeps in memory for their late spans."),
+		load:             newShardGauge("load_ratio", "Load of a led shard. The heaviest trigger name is deferred or refused from 1."),
+		activeTraces:     newShardGauge("active_traces", "Traces of a led shard with a trigger or a report that is not stored yet."),
+		hostLag:          newShardGauge("host_lag_seconds", "Time by which the hosts of most traces are behind the feed or their input."),
+		backlogBytes:     newShardGauge("backlog_bytes", "Pinned bytes that a led shard has not stored yet."),
 	}
 	metrics.refusalCauses = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "overload_decisions_total", Help: "Decisions to refuse one or several consecutive triggers, by the measure that was over its limit.",
@@ -146,8 +152,10 @@ func (m *Metrics) Collect(samples chan<- prometheus.Metric) {
 	}
 }
 
-func (m *Metrics) recordBacklog(shard string, load float64, backlog admission.Backlog, stats collect.Stats) {
+func (m *Metrics) recordBacklog(shard string, load float64, drainTime time.Duration, backlog admission.Backlog, stats collect.Stats) {
 	m.load.WithLabelValues(shard).Set(load)
+	m.deferredTraces.WithLabelValues(shard).Set(float64(backlog.DeferredTraces))
+	m.drainTime.WithLabelValues(shard).Set(drainTime.Seconds())
 	m.activeTraces.WithLabelValues(shard).Set(float64(stats.ActiveTraces))
 	m.parkedTraces.WithLabelValues(shard).Set(float64(stats.ParkedTraces))
 	m.hostLag.WithLabelValues(shard).Set(backlog.HostLag.Seconds())
@@ -155,7 +163,7 @@ func (m *Metrics) recordBacklog(shard string, load float64, backlog admission.Ba
 }
 
 func (m *Metrics) removeShard(shard string) {
-	for _, gauge := range []*prometheus.GaugeVec{m.load, m.activeTraces, m.parkedTraces, m.backlogBytes, m.hostLag} {
+	for _, gauge := range []*prometheus.GaugeVec{m.load, m.deferredTraces, m.drainTime, m.activeTraces, m.parkedTraces, m.backlogBytes, m.hostLag} {
 		gauge.DeleteLabelValues(shard)
 	}
 }

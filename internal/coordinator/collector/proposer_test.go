@@ -37,14 +37,14 @@ func TestCommitRunsOnlyTheCallbackOfItsCommandAndOnlyOnce(t *testing.T) {
 func TestEndOfATermAnswersEachWaitingTriggerOnce(t *testing.T) {
 	in := newUnstartedIntake()
 	proposed, unproposed := make(chan model.Outcome, 2), make(chan model.Outcome, 2)
-	in.appendLocked(model.TraceID{1}, model.Trigger{Name: "slow"}, waiter{outcome: proposed})
+	in.appendLocked(shard.Submission{TraceID: model.TraceID{1}, Trigger: model.Trigger{Name: "slow"}}, waiter{outcome: proposed})
 	in.queueBatches()
-	in.appendLocked(model.TraceID{2}, model.Trigger{Name: "slow"}, waiter{outcome: unproposed})
+	in.appendLocked(shard.Submission{TraceID: model.TraceID{2}, Trigger: model.Trigger{Name: "slow"}}, waiter{outcome: unproposed})
 	committed := in.batches[0]
 	in.close()
 	in.removeBatch(committed)
 	committed.sendOutcome(wire.Paced, model.OutcomeAccepted)
-	in.renewKey(model.TraceID{3})
+	in.submitNameless(model.TraceID{3}, shard.NotDeferred)
 
 	require.Equal(t, []int{1, 1, 0}, []int{len(proposed), len(unproposed), len(in.batches)})
 	require.Equal(t, model.OutcomeUnknown, <-proposed)
@@ -56,7 +56,7 @@ func TestRecordOfAClockJumpPrecedesEveryCommandWithTheCorrectedTime(t *testing.T
 	in := newUnstartedIntake()
 	p := in.options.proposer
 	p.queueCommand(&shard.Command{FleetRecord: []byte("earlier")}, nil)
-	in.appendLocked(model.TraceID{1}, model.Trigger{Name: "slow"}, waiter{})
+	in.appendLocked(shard.Submission{TraceID: model.TraceID{1}, Trigger: model.Trigger{Name: "slow"}}, waiter{})
 	in.queueBatches()
 	taken := make(chan [][]byte)
 	p.correctClock(time.Hour, func() []byte {

@@ -31,7 +31,6 @@ const (
 type openSegment struct {
 	builder   segment.Builder
 	byteCount int64
-	dataCount int // Revisions with span data.
 	traceIDs  []model.TraceID
 	proposed  chan struct{}
 }
@@ -69,7 +68,6 @@ func (w *segmentWriter) countBytes() int64 { return w.submittedBytes + int64(w.c
 func (w *segmentWriter) addRevision(ctx context.Context, revision *model.Revision) {
 	id := revision.Header.TraceID
 	w.current.builder.Add(revision)
-	w.current.dataCount += min(len(revision.Data), 1)
 	w.current.traceIDs = append(w.current.traceIDs, id)
 	if w.current.builder.Size() >= maxSegmentBytes {
 		w.submitSegment(ctx, collect.Commit{})
@@ -148,6 +146,6 @@ func (w *segmentWriter) removeCommitted(committed *openSegment) {
 
 func (w *segmentWriter) recycle(committed *openSegment) {
 	committed.builder.Reset()
-	committed.traceIDs, committed.dataCount = committed.traceIDs[:0], 0
+	committed.traceIDs = committed.traceIDs[:0]
 	w.unused.Put(committed)
 }

@@ -93,6 +93,3 @@ func (t *Tracker) GetHostLag() (lag time.Duration) {
 	}
 	return lag
 }
-
-// GetSettleTimeout returns the time in which a gateway that keeps up settles a section, however slow its hosts are.
-func (t *Tracker) GetSettleTimeout() time.Duration { return ackTimeout + 2*t.GetInterval() }

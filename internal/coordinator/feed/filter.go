@@ -2,6 +2,7 @@ package feed
 
 import (
 	"math"
+	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -38,7 +39,8 @@ func (f *keyFilter) isFull() bool { return f.keyCount >= keysPerWord*len(f.words
 
 // buildFilter returns a half-full filter of the keys up to position.
 func (l *Log) buildFilter(position uint64) keyFilter {
-	keys, _ := l.getKeys(0, position, math.MaxInt)
+	keys, deferredKeys, _ := l.getAllKeys(0, position, math.MaxInt)
+	keys = slices.Concat(keys, deferredKeys)
 	filter := keyFilter{words: make([]uint64, max(2*keys.Len()/keysPerWord, minFilterWords))}
 	for index := range keys.Len() {
 		filter.addKey(keys.At(index))

@@ -115,7 +115,8 @@ func (t *Tracker) HandleGatewayAck(now time.Duration, gatewayID uint64, ack *mod
 		case host.gateway != g || !host.isSynced || host.isFollowing:
 		case host.listedAt == ack.Time:
 			return false
-		case host.HasLeft || !host.isResponsive || host.acknowledgedAt > ack.Time: // Only a refresh makes a host responsive.
+		case host.HasLeft || !host.isResponsive || host.acknowledgedAt > ack.Time, // Only a refresh makes a host responsive.
+			!t.getProof(host).Includes(t.journal.log.GetWatermark().Proof): // A follower counts as having proved that.
 			t.advanceHost(host, ack.Time, ack.To, ack.Backlog)
 			return false
 		default:

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
@@ -30,6 +31,8 @@ type Log struct {
 	shortenedUntil time.Duration
 	// lastDiscarded is the latest entry that the log no longer has.
 	lastDiscarded logEntry
+	// deferred has the keys of the class model.KeyDeferred. The log itself has an entry for each of its entries.
+	deferred atomic.Pointer[Log]
 }
 
 // logEntry is one Raft entry with triggers.
@@ -69,6 +72,29 @@ func (l *Log) Append(position uint64, now time.Duration, keys model.FeedKeys) {
 	kept.copyEntries(l, min(start, expiredCount), min(end, expiredCount))
 	kept.copyEntries(l, expiredCount, len(l.entries))
 	l.keys, l.entries, l.expiredAt = kept.keys, kept.entries, now
+}
+
+// AppendDeferred follows Append. Only one goroutine may call it.
+func (l *Log) AppendDeferred(position uint64, now time.Duration, keys model.FeedKeys) {
+	deferred := l.deferred.Load()
+	if deferred == nil && len(keys) == 0 {
+		return
+	}
+	deferred = cmp.Or(deferred, new(Log))
+	if deferred.Append(position, now, keys); len(deferred.keys) == 0 {
+		deferred = nil
+	}
+	l.deferred.Store(deferred)
+}
+
+// getAllKeys is getKeys for both classes.
+func (l *Log) getAllKeys(from, to uint64, maxKeyCount int) (keys, deferredKeys model.FeedKeys, position uint64) {
+	keys, position = l.getKeys(from, to, maxKeyCount)
+	if deferred := l.deferred.Load(); deferred != nil {
+		deferredKeys, position = deferred.getKeys(from, position, maxKeyCount)
+		keys, _ = l.getKeys(from, position, maxKeyCount)
+	}
+	return keys, deferredKeys, position
 }
 
 // copyEntries appends the entries of source from index start up to end. The caller holds the mutex of source.
@@ -114,6 +140,10 @@ func (l *Log) getKeys(from, to uint64, maxKeyCount int) (keys model.FeedKeys, po
 
 // AppendSnapshot appends the encoding of docs/formats/shard.md.
 func (l *Log) AppendSnapshot(dst []byte) []byte {
+	return cmp.Or(l.deferred.Load(), new(Log)).appendEntries(l.appendEntries(dst))
+}
+
+func (l *Log) appendEntries(dst []byte) []byte {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	dst = binary.AppendUvarint(dst, uint64(len(l.entries)))
@@ -125,7 +155,15 @@ func (l *Log) AppendSnapshot(dst []byte) []byte {
 }
 
 // ReadLog reads what AppendSnapshot wrote. The snapshots of earlier releases end before the last discarded entry.
-func ReadLog(reader *codec.Reader, hasLastDiscarded bool) *Log {
+func ReadLog(reader *codec.Reader, isOfVersion4 bool) *Log {
+	log := readEntries(reader, isOfVersion4)
+	if isOfVersion4 {
+		log.deferred.Store(readEntries(reader, true))
+	}
+	return log
+}
+
+func readEntries(reader *codec.Reader, hasLastDiscarded bool) *Log {
 	log := new(Log)
 	for range reader.ReadCount(3) {
 		position, now, keys := reader.ReadUvarint(), reader.ReadDuration(), model.FeedKeys(reader.ReadBytes())

@@ -14,12 +14,18 @@ const OverwriteRetention = time.Minute
 type overwrittenSet struct {
 	current, previous map[uint64][]*Host
 	rotatedAt         time.Duration
+	isHeld            bool
 }
 
-func (s *overwrittenSet) discardExpired(now time.Duration) {
-	if now-s.rotatedAt >= OverwriteRetention {
-		*s = overwrittenSet{previous: s.current, rotatedAt: now}
+func (t *Tracker) discardExpiredOverwrites(now time.Duration) {
+	s := &t.overwritten
+	if now-s.rotatedAt < OverwriteRetention || s.isHeld && len(s.current) < maxHeldOverwrites {
+		return
 	}
+	if s.isHeld { // A host reports an overwrite again at the grant, for as long as it has the history.
+		t.firstDeferralAt = now
+	}
+	*s = overwrittenSet{previous: s.current, rotatedAt: now, isHeld: s.isHeld}
 }
 
 // RecordOverwritten says that host has discarded unstored records of the trace with this model.TraceID.Hash.

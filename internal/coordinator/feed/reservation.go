@@ -62,8 +62,9 @@ func (l *Log) countWindowKeys(now time.Duration) int {
 func (t *Tracker) getReservedKeyLimit() int { return maxReservedKeys / max(t.options.ShardCount, 1) }
 
 // GetPromisedWindow returns the time for which a trigger that is in the feed stays watched at any later trigger rate.
-func (t *Tracker) GetPromisedWindow(exportWait time.Duration) time.Duration {
-	if t.summary.areAllKeysReserved {
+// A deferred key is never reserved.
+func (t *Tracker) GetPromisedWindow(exportWait time.Duration, isDeferred bool) time.Duration {
+	if t.summary.areAllKeysReserved && !isDeferred {
 		return t.GetLateWindow()
 	}
 	return min(t.GetLateWindow(), exportWait+model.MinWatchDuration)

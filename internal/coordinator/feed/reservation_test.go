@@ -44,9 +44,9 @@ func TestOnlyReservedKeysArePromisedTheLateWindowAndRenewed(t *testing.T) {
 	f.startTerm(nil)
 	f.openSession(1)
 	f.commitKeys(buildKeys(0, limit))
-	require.Equal(t, model.LateWindow, f.GetPromisedWindow(exportWait))
+	require.Equal(t, model.LateWindow, f.GetPromisedWindow(exportWait, false))
 	f.commitKeys(buildKeys(limit, limit+1))
-	require.Equal(t, 10*time.Second, f.GetPromisedWindow(exportWait))
+	require.Equal(t, 10*time.Second, f.GetPromisedWindow(exportWait, false))
 
 	collectRenewedKeys := func(watchAge time.Duration) model.FeedKeys {
 		f.receivedKeys = nil
@@ -61,7 +61,7 @@ func TestOnlyReservedKeysArePromisedTheLateWindowAndRenewed(t *testing.T) {
 	require.Equal(t, buildKeys(0, limit), collectRenewedKeys(time.Second))
 
 	f.runFor(reservationWindow)
-	require.Equal(t, model.LateWindow, f.GetPromisedWindow(exportWait))
+	require.Equal(t, model.LateWindow, f.GetPromisedWindow(exportWait, false))
 	f.commitKeys(buildKeys(0, 1))
 	f.runFor(model.LateWindow - 2*time.Second)
 	require.Empty(t, collectRenewedKeys(model.WatchDuration-MaxLag))

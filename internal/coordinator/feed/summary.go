@@ -22,9 +22,9 @@ const (
 
 // summary is the state of all hosts at one moment, so that a trace costs no time per host.
 type summary struct {
-	refreshedAt, inputDelay time.Duration
-	isStale, areWaitsStale  bool
-	areAllKeysReserved      bool
+	refreshedAt, inputDelay                 time.Duration
+	isStale, areWaitsStale                  bool
+	areAllKeysReserved, areMostHostsCurrent bool
 	// maxExportWait is the longest export wait.
 	maxExportWait time.Duration
 
@@ -42,7 +42,7 @@ func (t *Tracker) Refresh(now, inputDelay time.Duration) {
 	age := now - t.summary.refreshedAt
 	if age >= waitingInterval || t.summary.isStale && age >= refreshDelayPerHost*time.Duration(len(t.individuals)) {
 		t.refreshSummary(now, inputDelay)
-		t.overwritten.discardExpired(now)
+		t.discardExpiredOverwrites(now)
 	}
 }
 
@@ -107,6 +107,7 @@ func (t *Tracker) classifyIndividuals(now, responsiveLag time.Duration) {
 			lagging = append(lagging, host)
 		}
 	}
+	s.areMostHostsCurrent = 2*currentCount >= len(t.byKey)
 	if len(lagging) > currentCount { // The fleet is overloaded. To write each trace before most of its hosts have answered would add to that.
 		slices.SortFunc(lagging, func(a, b *Host) int { return cmp.Compare(b.acknowledgedAt, a.acknowledgedAt) })
 		s.collectedUntil = min(s.collectedUntil, lagging[(len(lagging)-currentCount-1)/2].acknowledgedAt)
@@ -129,6 +130,9 @@ func (t *Tracker) GetWatchStart() time.Duration {
 
 // GetLateWindow returns the time for which all hosts currently watch a trigger.
 func (t *Tracker) GetLateWindow() time.Duration { return t.summary.refreshedAt - t.GetWatchStart() }
+
+// AreMostHostsCurrent reports whether a host that lags is an exception.
+func (t *Tracker) AreMostHostsCurrent() bool { return t.summary.areMostHostsCurrent }
 
 // GetExportWait returns the longest export wait in the fleet.
 func (t *Tracker) GetExportWait() time.Duration { return t.summary.maxExportWait }

@@ -82,13 +82,16 @@ type Tracker struct {
 	// individuals includes each host of the fleet that follows no gateway.
 	individuals []*Host
 
-	summary     summary
-	exceptions  exceptionCache
-	history     history
-	overwritten overwrittenSet
-	renewal     renewal
-	watchStart  time.Duration // Every host watches the triggers from then on.
-	journal     journal
+	summary       summary
+	exceptions    exceptionCache
+	history       history
+	overwritten   overwrittenSet
+	renewal       renewal
+	watchStart    time.Duration // Every host watches the triggers from then on.
+	journal       journal
+	historyBounds historyBounds
+	// firstDeferralAt is the time of the traces that were deferred at the election.
+	firstDeferralAt time.Duration
 	// wasFeedEmpty says that the shard had had no trigger at the election.
 	wasFeedEmpty bool
 
@@ -104,8 +107,8 @@ func NewTracker(now time.Duration, options Options, registrations []Registration
 		section:      model.Feed{FeedHeader: model.FeedHeader{Shard: options.Shard, Term: options.Term}},
 		sentPosition: position, position: position, sentAt: never, keysSentAt: never, watchStart: never,
 		resyncEndsAt: now + maxResyncWait, renewal: renewal{startedAt: never, sentAt: never}, journal: newJournal(now, options.Coverage),
-		wasFeedEmpty: position == 0,
-		hostTable:    hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey][]*Host{}},
+		wasFeedEmpty: position == 0, firstDeferralAt: max(now, 1),
+		hostTable: hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey][]*Host{}},
 	}
 	t.journal.feedPosition = position
 	if handover, exists := options.Coverage.GetHandover(); exists {
@@ -120,6 +123,7 @@ func NewTracker(now time.Duration, options Options, registrations []Registration
 	t.restoreRecord(now)
 	t.journal.addClockJumps(t.history.clock.ClockJumps...)
 	t.restoreSilences(now)
+	t.summary.areWaitsStale = true
 	t.refreshSummary(now, 0)
 	return t
 }
@@ -145,6 +149,11 @@ func (t *Tracker) AddTrigger(now time.Duration, id model.TraceID, position uint6
 
 // HasSent reports whether the gateways have been sent the triggers up to position.
 func (t *Tracker) HasSent(position uint64) bool { return t.sentPosition >= position }
+
+// HasDiscarded reports whether a host that returns may no longer get the key at position.
+func (t *Tracker) HasDiscarded(position uint64) bool {
+	return position <= t.options.Log.getLastDiscarded().position
+}
 
 // GetPosition returns the position of the latest trigger.
 func (t *Tracker) GetPosition() uint64 { return t.position }
@@ -206,7 +215,7 @@ func (t *Tracker) forEachCursor(update func(*cursor)) {
 func (t *Tracker) prepareSection(now time.Duration, from uint64, maxKeyCount int) {
 	section := &t.section
 	section.From, section.Time = from, 0
-	if section.Keys, section.To = t.options.Log.getKeys(from, t.position, maxKeyCount); section.To == t.position {
+	if section.Keys, section.DeferredKeys, section.To = t.options.Log.getAllKeys(from, t.position, maxKeyCount); section.To == t.position {
 		t.lastSectionTime = t.GetNextSectionTime(now)
 		section.Time = t.lastSectionTime
 	}
@@ -226,7 +235,7 @@ func (t *Tracker) sendReplays(now time.Duration) {
 			t.recordDiscardedKeys(host)
 			t.prepareSection(now, host.position, maxReplayKeys)
 			t.section.IsReplay = true
-			t.replaysSentAt = max(t.replaysSentAt, now) + time.Duration(len(t.section.Keys))*time.Second/time.Duration(t.options.ReplayBytesPerSecond)
+			t.replaysSentAt = max(t.replaysSentAt, now) + time.Duration(len(t.section.Keys)+len(t.section.DeferredKeys))*time.Second/time.Duration(t.options.ReplayBytesPerSecond)
 			t.sender.SendReplay(host, &t.section)
 		}
 	}
@@ -278,6 +287,7 @@ func (t *Tracker) recordCoverage(now time.Duration, host *Host, ack *model.FeedA
 	t.summary.areWaitsStale = t.summary.areWaitsStale || ack.ExportWait < host.ExportWait
 	host.recordCoverage(now, ack)
 	host.describedIncarnation = host.incarnation
+	t.historyBounds.addReport(proof.AcknowledgedAt, host.HistoryStart)
 	t.summary.maxExportWait = max(t.summary.maxExportWait, host.ExportWait)
 	t.exceptions.discardUntil(host.getLatestLoss())
 	t.markChanged(host)

@@ -37,7 +37,6 @@ type Hub struct {
 	feedBytes        atomic.Uint64
 	lastStreamID     atomic.Uint64
 	linksChanged     wait.Signal
-	schedulingDelay  atomic.Int64
 	networkDelay     atomic.Int64
 	healthChanged    wait.Signal
 	settingsReported wait.Signal

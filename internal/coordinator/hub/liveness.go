@@ -21,15 +21,12 @@ const (
 // monitorLinks sends keepalives and detects silent links, until the hub is closed.
 func (h *Hub) monitorLinks() {
 	keepalive := wire.AppendKeepalive(nil, 0)
-	var previousDelay time.Duration
 	for {
 		dueAt := time.Now().Add(wait.GetAlignedDelay(keepaliveInterval))
 		if !wait.Sleep(h.ctx, time.Until(dueAt)) {
 			return
 		}
 		schedulingDelay := measureSchedulingDelay(dueAt)
-		h.schedulingDelay.Store(int64(min(schedulingDelay, previousDelay)))
-		previousDelay = schedulingDelay
 		h.mutex.Lock()
 		if h.probeLinksLocked(keepalive, schedulingDelay) {
 			h.logger.Warn("network health changed", "slow", h.health.IsSlow(), "delay", h.GetNetworkDelay())
@@ -49,10 +46,6 @@ func (h *Hub) monitorLinks() {
 		h.mutex.Unlock()
 	}
 }
-
-// GetSchedulingDelay returns the time for which a goroutine waits for a processor. It is the lower of two consecutive samples,
-// so a pause of the process does not count.
-func (h *Hub) GetSchedulingDelay() time.Duration { return time.Duration(h.schedulingDelay.Load()) }
 
 func (l *link) checkSilenceLocked() {
 	l.silentTickCount++

@@ -18,10 +18,23 @@ const (
 	snapshotVersion = 4
 )
 
+// Deferral says whether hosts send a trace when they pin it. Its values are stored.
+type Deferral uint8
+
+const (
+	// NotDeferred changes no deferral.
+	NotDeferred Deferral = iota
+	// Deferred makes the hosts only pin the trace. No completion ends it before its grant.
+	Deferred
+	// Granted marks a nameless trigger that ends a deferral.
+	Granted
+)
+
 // Submission is a trigger for one trace.
 type Submission struct {
-	TraceID model.TraceID
-	Trigger model.Trigger
+	TraceID  model.TraceID
+	Trigger  model.Trigger
+	Deferral Deferral
 }
 
 // Completion says that a stored revision finishes every trigger of a trace up to the Raft index TriggerIndex.
@@ -57,6 +70,7 @@ func (c *Command) Encode() []byte {
 	var previous model.Trigger
 	for i := range c.Submissions {
 		dst = appendTrigger(append(dst, c.Submissions[i].TraceID[:]...), c.Submissions[i].Trigger, &previous)
+		dst = append(dst, byte(c.Submissions[i].Deferral))
 	}
 	dst = codec.AppendBytes(dst, c.StoreCommand)
 	dst = binary.AppendUvarint(dst, uint64(len(c.Completions)))
@@ -84,7 +98,7 @@ func (c *Command) Decode(entry []byte) error {
 	var previous model.Trigger
 	c.Submissions = resizeList(c.Submissions, reader.ReadCount(len(model.TraceID{})))
 	for index := range c.Submissions {
-		c.Submissions[index] = Submission{reader.ReadTraceID(), readTrigger(&reader, &previous, version >= 3)}
+		c.Submissions[index] = Submission{reader.ReadTraceID(), readTrigger(&reader, &previous, version >= 3), readDeferral(&reader, version >= 3)}
 	}
 	if version == 2 { // A copy of a submission with a negative time stated its age.
 		c.Submissions = slices.DeleteFunc(c.Submissions, func(submission Submission) bool { return submission.Trigger.AcceptedAtUnixMicro < 0 })
@@ -156,4 +170,14 @@ func readTrigger(reader *codec.Reader, previous *model.Trigger, hasID bool) mode
 		previous.ID = model.TriggerID(reader.ReadFixed64())
 	}
 	return *previous
+}
+
+func readDeferral(reader *codec.Reader, isPresent bool) (deferral Deferral) {
+	if isPresent {
+		deferral = Deferral(reader.ReadUint8())
+	}
+	if deferral > Granted {
+		reader.Fail()
+	}
+	return deferral
 }

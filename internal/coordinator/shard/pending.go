@@ -18,12 +18,13 @@ const minShrinkCount = 2048
 type pendingSet struct {
 	entries pendingTable
 	// triggerLists has all triggers of the traces that have had more than one.
-	triggerLists map[model.TraceID][]model.Trigger
-	sources      sourceTable
+	triggerLists  map[model.TraceID][]model.Trigger
+	sources       sourceTable
+	deferredCount int
 }
 
 func newPendingSet() *pendingSet {
-	return &pendingSet{newPendingTable(), map[model.TraceID][]model.Trigger{}, newSourceTable()}
+	return &pendingSet{entries: newPendingTable(), triggerLists: map[model.TraceID][]model.Trigger{}, sources: newSourceTable()}
 }
 
 func (p *pendingSet) applySubmissions(submissions []Submission, triggerIndex uint64, now time.Duration, finishedBefore int64) {
@@ -35,8 +36,15 @@ func (p *pendingSet) applySubmissions(submissions []Submission, triggerIndex uin
 		}
 		entry := &p.entries.slots[index]
 		entry.triggerIndex = triggerIndex
-		if s.Trigger.Name != "" {
+		if s.Deferral != NotDeferred {
+			p.deferredCount += countDeferred(s.Deferral) - countDeferred(entry.deferral)
+			entry.deferral, entry.isPromoted = s.Deferral, s.Deferral == Deferred && (entry.isPromoted || entry.deferral != Deferred)
+		}
+		if s.Trigger.Name != "" || s.Deferral == Granted {
 			entry.triggeredAt = now
+		}
+		if s.Deferral == Granted {
+			return
 		}
 		triggers := p.triggerLists[s.TraceID]
 		if triggers == nil {
@@ -44,6 +52,13 @@ func (p *pendingSet) applySubmissions(submissions []Submission, triggerIndex uin
 		}
 		p.triggerLists[s.TraceID] = model.MergeTrigger(triggers, s.Trigger)
 	})
+}
+
+func countDeferred(deferral Deferral) int {
+	if deferral == Deferred {
+		return 1
+	}
+	return 0
 }
 
 // applyMarkers changes nothing for a trace that is pending. Any completion ends a marker.
@@ -59,7 +74,9 @@ func (p *pendingSet) insertEntry(index int, hash uint32, first *Submission, trig
 	p.entries.insertEntry(index, pendingEntry{
 		hash: hash, sourceIndex: p.sources.addReference(first.Trigger), id: first.TraceID, triggerIndex: triggerIndex, triggeredAt: now,
 		acceptedAtUnixMicro: first.Trigger.AcceptedAtUnixMicro, triggerID: first.Trigger.ID, pendingSince: now, finishedBefore: finishedBefore,
+		deferral: first.Deferral,
 	})
+	p.deferredCount += countDeferred(first.Deferral)
 }
 
 func (p *pendingSet) appendTriggers(dst []model.Trigger, entry *pendingEntry) []model.Trigger {
@@ -71,9 +88,17 @@ func (p *pendingSet) appendTriggers(dst []model.Trigger, entry *pendingEntry) []
 	return append(dst, trigger)
 }
 
+func (e *pendingEntry) isCompletedBy(completion *Completion) bool {
+	return e.triggerIndex <= completion.TriggerIndex && e.deferral != Deferred
+}
+
+func (p *pendingSet) describeEntry(entry *pendingEntry) PendingTrace {
+	return PendingTrace{entry.id, entry.triggerIndex, entry.triggeredAt, p.appendTriggers(nil, entry), entry.pendingSince, entry.deferral, entry.isPromoted}
+}
+
 func (p *pendingSet) applyCompletions(completions []Completion) {
 	forEachPrefetched(&p.entries, completions, func(c *Completion) model.TraceID { return c.TraceID }, func(c *Completion, hash uint32) {
-		if index, found := p.entries.findSlot(c.TraceID, hash); found && p.entries.slots[index].triggerIndex <= c.TriggerIndex {
+		if index, found := p.entries.findSlot(c.TraceID, hash); found && p.entries.slots[index].isCompletedBy(c) {
 			p.sources.removeReference(p.entries.slots[index].sourceIndex)
 			p.entries.removeEntry(index)
 			delete(p.triggerLists, c.TraceID)
@@ -110,6 +135,7 @@ func (p *pendingSet) appendSnapshot(dst []byte) []byte {
 		for _, trigger := range triggers {
 			dst = appendTrigger(dst, trigger, &previous)
 		}
+		dst = codec.AppendBool(append(dst, byte(entry.deferral)), entry.isPromoted)
 	}
 	for entry := range p.entries.iterateEntries() {
 		if triggers = p.appendTriggers(triggers[:0], entry); entry.pendingSince < entry.triggeredAt {
@@ -120,13 +146,18 @@ func (p *pendingSet) appendSnapshot(dst []byte) []byte {
 	return dst
 }
 
-func readPendingSet(reader *codec.Reader, hasTriggerIDs bool) *pendingSet {
+func readPendingSet(reader *codec.Reader, isOfVersion4 bool) *pendingSet {
 	p := newPendingSet()
 	var previous model.Trigger
 	for range reader.ReadCount(len(model.TraceID{})) {
 		id, triggerIndex, triggeredAt := reader.ReadTraceID(), reader.ReadUvarint(), reader.ReadDuration()
 		for range reader.ReadCount(1) {
-			p.applySubmissions([]Submission{{id, readTrigger(reader, &previous, hasTriggerIDs)}}, triggerIndex, triggeredAt, math.MaxInt64)
+			p.applySubmissions([]Submission{{TraceID: id, Trigger: readTrigger(reader, &previous, isOfVersion4)}}, triggerIndex, triggeredAt, math.MaxInt64)
+		}
+		deferral, isPromoted := readDeferral(reader, isOfVersion4), isOfVersion4 && reader.ReadBool()
+		if index, found := p.entries.findSlot(id, p.entries.hashID(id)); found {
+			p.deferredCount += countDeferred(deferral) - countDeferred(p.entries.slots[index].deferral)
+			p.entries.slots[index].deferral, p.entries.slots[index].isPromoted = deferral, isPromoted
 		}
 	}
 	return p

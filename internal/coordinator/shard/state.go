@@ -40,12 +40,15 @@ type Catalog interface {
 type PendingTrace struct {
 	TraceID      model.TraceID
 	TriggerIndex uint64 // The Raft index of the latest submission, or zero for a marker.
-	// TriggeredAt is the shard time of the latest named submission, or of the first submission if none has a name.
+	// TriggeredAt is the shard time of the latest named submission or grant, or of the first submission if none has a name.
 	TriggeredAt time.Duration
 	Triggers    []model.Trigger
 	// PendingSince is the shard time of the oldest unfinished submission. A completion of only some submissions
 	// raises it to TriggeredAt.
 	PendingSince time.Duration
+	Deferral     Deferral
+	// IsPromoted says that the trace was being collected when a further trigger was deferred.
+	IsPromoted bool
 }
 
 // State is written by one goroutine, in log order, and read by any.
@@ -55,12 +58,12 @@ type State struct {
 	// stored holds the last positions of the catalog. Only the writer uses it.
 	stored coverage.Range
 
-	mutex       sync.RWMutex
-	pending     *pendingSet
-	feed        *feed.Log
-	fleetRecord []byte
-	coverage    *coverage.Log
-	keys        model.FeedKeys // Reused by Apply.
+	mutex              sync.RWMutex
+	pending            *pendingSet
+	feed               *feed.Log
+	fleetRecord        []byte
+	coverage           *coverage.Log
+	keys, deferredKeys model.FeedKeys // Reused by Apply.
 }
 
 // NewState returns the state before the first log entry.
@@ -81,12 +84,17 @@ func (s *State) Apply(index, term uint64, command *Command) {
 	if len(command.FleetRecord) > 0 {
 		s.fleetRecord = slices.Clone(command.FleetRecord)
 	}
-	s.keys = s.keys[:0]
+	s.keys, s.deferredKeys = s.keys[:0], s.deferredKeys[:0]
 	for rank := range command.Submissions {
-		s.keys = s.keys.Append(command.Submissions[rank].TraceID.FeedKey())
+		if next := &command.Submissions[rank]; next.Deferral == Deferred {
+			s.deferredKeys = s.deferredKeys.Append(next.TraceID.FeedKey())
+		} else {
+			s.keys = s.keys.Append(next.TraceID.FeedKey())
+		}
 	}
-	if len(s.keys) > 0 {
+	if len(command.Submissions) > 0 {
 		s.feed.Append(index, now, s.keys)
+		s.feed.AppendDeferred(index, now, s.deferredKeys)
 	}
 	s.pending.applySubmissions(command.Submissions, index, now, s.stored.End)
 	s.pending.applyCompletions(command.Completions)
@@ -131,8 +139,26 @@ func (s *State) GetTraceState(id model.TraceID) status.State {
 	if index, found := s.pending.entries.findSlot(id, s.pending.entries.hashID(id)); found {
 		entry := &s.pending.entries.slots[index]
 		state.Triggers, state.PendingSince = s.pending.appendTriggers(nil, entry), entry.pendingSince
+		state.IsDeferred = entry.deferral == Deferred
 	}
 	return state
+}
+
+// GetPending returns the zero value for a trace that is not pending.
+func (s *State) GetPending(id model.TraceID) PendingTrace {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if index, found := s.pending.entries.findSlot(id, s.pending.entries.hashID(id)); found {
+		return s.pending.describeEntry(&s.pending.entries.slots[index])
+	}
+	return PendingTrace{}
+}
+
+// CountDeferred returns the number of pending traces that are deferred.
+func (s *State) CountDeferred() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.pending.deferredCount
 }
 
 // CountPending returns the number of traces with unfinished triggers.
@@ -147,9 +173,7 @@ func (s *State) ListPending() []PendingTrace {
 	s.mutex.RLock()
 	traces := make([]PendingTrace, 0, s.pending.entries.count)
 	for entry := range s.pending.entries.iterateEntries() {
-		traces = append(traces, PendingTrace{
-			entry.id, entry.triggerIndex, entry.triggeredAt, s.pending.appendTriggers(nil, entry), entry.pendingSince,
-		})
+		traces = append(traces, s.pending.describeEntry(entry))
 	}
 	s.mutex.RUnlock()
 	slices.SortFunc(traces, func(a, b PendingTrace) int {

@@ -25,7 +25,7 @@ func (c *logCatalog) GetEndPosition() int64             { return int64(len(c.com
 func (c *logCatalog) Restore(snapshot []byte) error     { c.commands = string(snapshot); return nil }
 
 func newSubmission(trace byte, name, host string) Submission {
-	return Submission{model.TraceID{trace}, model.Trigger{Name: name, Host: host, FromCoordinator: host == "coordinator", AcceptedAtUnixMicro: 7}}
+	return Submission{TraceID: model.TraceID{trace}, Trigger: model.Trigger{Name: name, Host: host, FromCoordinator: host == "coordinator", AcceptedAtUnixMicro: 7}}
 }
 
 func applyEncoded(t *testing.T, state *State, index uint64, command Command) {
@@ -68,6 +68,28 @@ func TestMarkerKeepsATracePendingAndItsCoverageUnchanged(t *testing.T) {
 	require.Empty(t, state.GetTriggers(id))
 }
 
+func TestOnlyAGrantEndsADeferralAlsoAfterASnapshot(t *testing.T) {
+	state, deferred := NewState(&logCatalog{}), newSubmission(1, "storm", "a")
+	deferred.Deferral = Deferred
+	id := deferred.TraceID
+	applyEncoded(t, state, 1, Command{Time: time.Second, Submissions: []Submission{newSubmission(1, "slow", "a"), deferred}})
+	applyEncoded(t, state, 2, Command{Submissions: []Submission{newSubmission(1, "rare", "a")}, Completions: []Completion{{id, 2}}})
+	snapshot, err := state.Snapshot()
+	require.NoError(t, err)
+	restored := NewState(&logCatalog{})
+	require.NoError(t, restored.Restore(snapshot))
+	require.Equal(t, state.GetPending(id), restored.GetPending(id))
+	require.True(t, restored.GetPending(id).IsPromoted)
+	require.Equal(t, 1, restored.CountDeferred())
+	require.Equal(t, state.GetFeed().AppendSnapshot(nil), restored.GetFeed().AppendSnapshot(nil))
+
+	applyEncoded(t, restored, 3, Command{Submissions: []Submission{{TraceID: id, Deferral: Granted}}})
+	require.Zero(t, restored.CountDeferred())
+	require.Len(t, restored.GetTriggers(id), 3)
+	applyEncoded(t, restored, 4, Command{Completions: []Completion{{id, 3}}})
+	require.Zero(t, restored.CountPending())
+}
+
 func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 	state := NewState(&logCatalog{})
 	first, second, added := newSubmission(1, "slow", "a"), newSubmission(2, "slow", "a"), newSubmission(2, "error", "coordinator")
@@ -88,8 +110,8 @@ func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := []PendingTrace{
-		{second.TraceID, 2, 2 * time.Second, []model.Trigger{second.Trigger, added.Trigger}, time.Second},
-		{first.TraceID, 3, time.Second, []model.Trigger{first.Trigger, reopening.Trigger}, time.Second},
+		{second.TraceID, 2, 2 * time.Second, []model.Trigger{second.Trigger, added.Trigger}, time.Second, NotDeferred, false},
+		{first.TraceID, 3, time.Second, []model.Trigger{first.Trigger, reopening.Trigger}, time.Second, NotDeferred, false},
 	}
 	if actual := restored.ListPending(); !reflect.DeepEqual(actual, expected) || catalog.commands != "segment" {
 		t.Errorf("restored %v with catalog %q, expected %v", actual, catalog.commands, expected)
@@ -112,7 +134,7 @@ func TestPendingTriggersEqualThoseOfAPlainMap(t *testing.T) {
 		for range 2 * minShrinkCount {
 			id := model.TraceID{byte(random.IntN(256)), byte(random.IntN(64))}
 			trigger := model.Trigger{Name: strconv.Itoa(random.IntN(2)), Host: strconv.Itoa(random.IntN(500)), AcceptedAtUnixMicro: random.Int64()}
-			command.Submissions, expected[id] = append(command.Submissions, Submission{id, trigger}), model.MergeTrigger(expected[id], trigger)
+			command.Submissions, expected[id] = append(command.Submissions, Submission{TraceID: id, Trigger: trigger}), model.MergeTrigger(expected[id], trigger)
 		}
 		for id := range expected {
 			if int(id[0]) >= 256>>(index%6) || index == 11 {

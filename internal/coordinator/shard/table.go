@@ -28,6 +28,8 @@ type pendingEntry struct {
 	pendingSince        time.Duration
 	// finishedBefore is model.PendingHistory.FinishedBefore. It is local to the replica: a snapshot does not have it.
 	finishedBefore int64
+	deferral       Deferral
+	isPromoted     bool // See PendingTrace.
 }
 
 // pendingTable is a hash table with linear probing. Unlike with a map, its lookups can be prefetched.

@@ -125,6 +125,9 @@ func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, err
 	}
 	latest.WatchedUntilUnixMicro = watchedUntil
 	trace := describeTrace(&latest, header.SpanCount)
+	if stored.IsDeferred && latest.Status == model.StatusCollecting {
+		trace.Deferred, trace.Gap, trace.GrantedAt = true, "", time.Time{}
+	}
 	if !trace.FinishedAt.IsZero() {
 		trace.FirstFinishedAt = convertTime(cmp.Or(latest.FirstFinishedAtUnixMicro, firstFinishedAt))
 	}

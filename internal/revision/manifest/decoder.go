@@ -90,6 +90,7 @@ func convertFacts(message *manifestpb.Facts) Facts {
 		WrittenAt: convertAge(0), Start: convertAge(message.GetStart()), End: convertAge(message.GetEnd()), TriggeredAt: convertAge(message.GetTriggeredAt()),
 		FedAt: convertAge(message.GetFedAt()), DueFrom: convertAge(message.GetDueFrom()), WaitStart: convertAge(message.GetWaitStart()),
 		ExportWait: time.Duration(message.GetExportWait()), HasMessage: message.GetHasMessage(), IsEdgeRequest: message.GetIsEdgeRequest(),
+		DeferredAt: time.Duration(message.GetDeferredAt()),
 	}
 }
 

@@ -94,6 +94,7 @@ func (e *Encoder) fillFacts(facts *Facts) *manifestpb.Facts {
 		WrittenAt: int64(at), Start: int64(at - facts.Start), End: int64(at - facts.End), TriggeredAt: int64(at - facts.TriggeredAt),
 		FedAt: int64(at - facts.FedAt), DueFrom: int64(at - facts.DueFrom), WaitStart: int64(at - facts.WaitStart),
 		ExportWait: int64(facts.ExportWait), HasMessage: facts.HasMessage, IsEdgeRequest: facts.IsEdgeRequest,
+		DeferredAt: int64(facts.DeferredAt),
 	}
 	return &e.facts
 }

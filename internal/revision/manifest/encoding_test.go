@@ -12,7 +12,7 @@ var sampleManifest = Manifest{
 	Status: model.StatusIncomplete, IsLive: true, StoredAtUnixMicro: 1_800_000_000_000_000, WatchedUntilUnixMicro: 1_800_000_600_000_000,
 	FirstFinishedAtUnixMicro: 1_800_000_000_000_001, FinishedAtUnixMicro: 1_800_000_000_000_002,
 	Facts: Facts{
-		Start: -5, End: 7, TriggeredAt: 6, FedAt: 8, WrittenAt: 9, DueFrom: 3, WaitStart: 2, ExportWait: 4, HasMessage: true, IsEdgeRequest: true,
+		Start: -5, End: 7, TriggeredAt: 6, FedAt: 8, WrittenAt: 9, DueFrom: 3, WaitStart: 2, ExportWait: 4, HasMessage: true, IsEdgeRequest: true, DeferredAt: 1,
 	},
 	Evidence: EvidenceInferred, Broadcast: true,
 	Triggers: []model.Trigger{

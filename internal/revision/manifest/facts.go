@@ -22,6 +22,9 @@ type Facts struct {
 	Start, End time.Duration
 	// TriggeredAt is the time from which a host must have watched the trace. It is when its latest trigger entered the feed.
 	TriggeredAt time.Duration
+	// DeferredAt is zero unless that trigger was deferred. It is then the time by which the hosts were told to pin the trace, and
+	// TriggeredAt that of the grant.
+	DeferredAt time.Duration
 	// FedAt is the time at which the key last entered the feed, which a renewal also sets.
 	FedAt     time.Duration
 	WrittenAt time.Duration
@@ -70,7 +73,11 @@ var (
 
 // Covers reports whether the proof includes the trigger and the period.
 func (p Proof) Covers(facts *Facts) bool {
-	return p.AcknowledgedAt >= facts.TriggeredAt && p.VerifiedUntil >= facts.End && p.ReadUntil >= facts.GetReadDeadline()
+	triggeredAt := facts.TriggeredAt
+	if facts.DeferredAt != 0 && p.ReadUntil == MaxTime { // A host that has drained had no pin left for the grant.
+		triggeredAt = facts.DeferredAt
+	}
+	return p.AcknowledgedAt >= triggeredAt && p.VerifiedUntil >= facts.End && p.ReadUntil >= facts.GetReadDeadline()
 }
 
 // Intersect returns what both proofs show.

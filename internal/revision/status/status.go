@@ -47,6 +47,7 @@ type State struct {
 	Triggers []model.Trigger
 	// PendingSince is the time of the oldest of them.
 	PendingSince time.Duration
+	IsDeferred   bool
 }
 
 func (s *State) getView() coverage.View {
@@ -98,7 +99,7 @@ func Judge(id model.TraceID, stored *manifest.Manifest, state State) Phase {
 	} else if stored.Status == model.StatusCollecting {
 		phase = PhaseUnsettled
 	}
-	if newTrigger != nil && (phase == PhaseSettled || state.WasOverdue(&stored.Facts)) {
+	if newTrigger != nil && (phase == PhaseSettled || state.IsDeferred || state.WasOverdue(&stored.Facts)) {
 		phase = PhaseUnsettled
 	}
 	switch stored.IsLive = false; phase {

@@ -46,12 +46,4 @@ def check_drops_after_pause():
     return check_no_loss(run_simulator("incident", settings, "--keep-priority", "--tick", "10ms"), "spans_dropped")
 
 
-def check_false_fingerprint_match():
-    """A storm of 750,000 traces, for which the machine needs 32 idle cores. The control has 14,000."""
-    settings = "warmup_s=3 duration_s=16 drain_s=14 faults.1.at_s=8 triggers.1.start_s=1 triggers.1.end_s=15"
-    report = run_simulator("production", settings + " triggers.1.rate_per_s=1000" * IS_CONTROL)
-    count = (report["whole_incomplete_reasons"] or {}).get("history_expired", {"count": 0})["count"]
-    return BUG if count else CORRECT, f"{count} whole traces list history_expired"
-
-
 run_named_scenario(globals(), needs_namespace=True)

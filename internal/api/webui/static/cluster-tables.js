@@ -133,6 +133,7 @@ export function createShardTable() {
     createTextColumn('Replicas', (shard) => shard.replicas.join(', ')),
     createNumberColumn('Term', (shard) => shard.leader !== '' && shard.term),
     createNumberColumn('Pending', (shard) => shard.leader !== '' && shard.pending_count),
+    createNumberColumn('Deferred', (shard) => shard.leader !== '' && shard.deferred_count),
     createNumberColumn('Load', (shard) => shard.leader !== '' && shard.load, createMeter),
   ];
   return new TableCard({ title: 'Shards', columns, pageSize: 10, emptyText: 'The cluster is not initialized.', getFilterText: (shard) => `${shard.shard} ${shard.replicas}` });

@@ -10,12 +10,14 @@
 package coveragepb
 
 import (
-	manifestpb "github.com/dalmora-pay/retrace/internal/revision/manifest/manifestpb"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	manifestpb "github.com/dalmora-pay/retrace/internal/revision/manifest/manifestpb"
 )
 
 const (

@@ -10,11 +10,12 @@
 package manifestpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -453,6 +454,7 @@ type Facts struct {
 	ExportWait    int64                  `protobuf:"varint,8,opt,name=export_wait,json=exportWait,proto3" json:"export_wait,omitempty"`
 	HasMessage    bool                   `protobuf:"varint,9,opt,name=has_message,json=hasMessage,proto3" json:"has_message,omitempty"`
 	IsEdgeRequest bool                   `protobuf:"varint,10,opt,name=is_edge_request,json=isEdgeRequest,proto3" json:"is_edge_request,omitempty"`
+	DeferredAt    int64                  `protobuf:"zigzag64,11,opt,name=deferred_at,json=deferredAt,proto3" json:"deferred_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +557,13 @@ func (x *Facts) GetIsEdgeRequest() bool {
 		return x.IsEdgeRequest
 	}
 	return false
+}
+
+func (x *Facts) GetDeferredAt() int64 {
+	if x != nil {
+		return x.DeferredAt
+	}
+	return 0
 }
 
 type Trigger struct {
@@ -1402,7 +1411,7 @@ const file_internal_revision_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\bwarnings\x18\r \x03(\v2\x19.retrace.manifest.WarningR\bwarnings\x126\n" +
 	"\bprogress\x18\x0e \x01(\v2\x1a.retrace.manifest.ProgressR\bprogress\x12\x1d\n" +
 	"\n" +
-	"granted_at\x18\x0f \x01(\x03R\tgrantedAt\"\xac\x02\n" +
+	"granted_at\x18\x0f \x01(\x03R\tgrantedAt\"\xcd\x02\n" +
 	"\x05Facts\x12\x1d\n" +
 	"\n" +
 	"written_at\x18\x01 \x01(\x12R\twrittenAt\x12\x14\n" +
@@ -1418,7 +1427,9 @@ const file_internal_revision_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\vhas_message\x18\t \x01(\bR\n" +
 	"hasMessage\x12&\n" +
 	"\x0fis_edge_request\x18\n" +
-	" \x01(\bR\risEdgeRequest\"\xa7\x01\n" +
+	" \x01(\bR\risEdgeRequest\x12\x1f\n" +
+	"\vdeferred_at\x18\v \x01(\x12R\n" +
+	"deferredAt\"\xa7\x01\n" +
 	"\aTrigger\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12)\n" +

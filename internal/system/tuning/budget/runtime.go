@@ -25,6 +25,9 @@ const (
 // processorCount is read before tuning.ScaleProcessors lowers GOMAXPROCS. It follows a container's CPU limit.
 var processorCount = runtime.GOMAXPROCS(0)
 
+// GetProcessorCount returns the processors that the process may use.
+func GetProcessorCount() int { return processorCount }
+
 // processorDemand is process-wide, like GOMAXPROCS.
 var processorDemand = make(chan int, 1)
 

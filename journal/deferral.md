@@ -1,0 +1,27 @@
+# Deferral
+
+A refused trigger loses its trace for certain, although the hosts could hold a whole storm. So a trigger that the coordinators cannot collect
+now is committed and pinned, and collected later. [Architecture](../docs/architecture.md#admission) describes the result.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What is a grant? | A nameless trigger, whose key enters the feed again | A range of feed positions. A host does not know the position of a pin in a merged batch, a range cannot put a read or a rare name first, and each replay rule would exist twice. The cost is a second 5-byte key for each deferred trace. |
+| Who knows that a trace is deferred? | The shard's log. No completion ends it before the grant. | The leader alone, whose completion of a late report could have removed a deferred trigger. |
+| How does a draining host deliver? | It reports its pins, and the leader grants those traces first. | An upload of its own part alone, which needs a revision for a trace that the other hosts have not sent. It would shorten a drain in a large backlog. |
+| How is the window shared? | Each led shard has an equal part. | One counter for the node, which a stalled shard would fill. |
+| How long is the window? | 1 s of the peak rate | 2 s. A full window is a queue for the rare names too, which should be stored within 2 s. |
+| What limits pins on busy hosts? | The pacer, now fed only by the hosts' lag | A threshold on the lag. [Admission](admission.md) has the oscillation that the pacer removed. |
+
+A host's history matters when it pins, but the revision is written after the grant. The leader keeps, for each second, the latest start of
+history that a host had reported, and the overwrites. A new leader has neither, and uses the history of the moment, which can only list more hosts.
+
+`burst.yaml`, with three coordinators on one core of a loaded machine, one run each:
+
+| Change | Not accepted, of 300,711 triggers |
+|---|---|
+| A least window of 4,096 traces, and a rate that counted every revision with spans | 51,518 |
+| A least window in proportion to the processors | 78,539 |
+| The rate counts returned credit, and a lagging host returns it only while most hosts are current; the core was less contended | 2,846 |
+
+In the first two, the coordinators' own delay made every host look slow. That returned the credit, and each partial revision raised the rate, so the window
+grew until answers timed out.
