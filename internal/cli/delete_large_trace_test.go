@@ -49,7 +49,9 @@ func TestDeletionListsAnUnreadableTraceAsAPossibleMatch(t *testing.T) {
 			}
 			_, _ = writer.Write(body)
 		})
-		mux.HandleFunc("GET /api/v1/status", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, `{"health": "healthy"}`) })
+		mux.HandleFunc("GET /api/v1/status", func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(writer, `{"health": "healthy"}`)
+		})
 		server := httptest.NewServer(mux)
 		defer server.Close()
 		return selectByQuery(t.Context(), client.New(server.URL, ""), client.Query{Attributes: []string{"customer.id=c_42"}}, io.Discard)
