@@ -25,3 +25,9 @@ history that a host had reported, and the overwrites. A new leader has neither, 
 
 In the first two, the coordinators' own delay made every host look slow. That returned the credit, and each partial revision raised the rate, so the window
 grew until answers timed out.
+
+## At full size
+
+One machine cannot show what a grant costs when 4,000 agents each get its key, or whether 9 coordinators can commit and answer 60,000 triggers/s while
+they store a fraction of them. `fleet-brief.yaml` on 9 coordinators and 100 agent machines answers both. `fleet-ordinary.yaml` on 21 shows whether the
+coverage log keeps the other traces complete and answered while hosts fail, and what it costs with 84 shards.
