@@ -68,7 +68,8 @@ func (s *randomSchedule) checkStatus(trace *committedTrace) {
 		return r.isListed(host) && s.faults[host].mayHaveLostSpans && host.wasOutsideFleet(r.visits[0].start)
 	})
 	// A host that fails may have sent the report for which the trace was pending at an election.
-	mayHaveLostReport := r.wasResumed && !slices.ContainsFunc(r.missing, func(missing manifest.Missing) bool { return !missing.IsUnverified() })
+	mayHaveLostReport := r.wasResumed && s.now <= max(s.leaderFaultEndsAt, r.grantedAt)+40*time.Second &&
+		!slices.ContainsFunc(r.missing, func(missing manifest.Missing) bool { return !missing.IsUnverified() })
 	if r.hasCompletedWhole && !isComplete && !hasReturnedWithLoss && !mayHaveLostReport {
 		s.reportViolation("trace %d was complete with every span and became incomplete", r.id[15])
 	}
@@ -78,12 +79,20 @@ func (s *randomSchedule) checkStatus(trace *committedTrace) {
 	s.checkGap(r)
 	s.checkHostsStayListed(r)
 	for _, missing := range r.missing {
-		// The log does not say whose report a pending trace lacks.
-		isPendingAfterFault := missing.Cause == manifest.CauseOverdue && len(s.state.GetTriggers(r.id)) > 0 && slices.ContainsFunc(s.hosts, s.hasHadFault)
-		if !s.isActiveAtTimeout(r, missing) && !isPendingAfterFault {
+		if !s.isActiveAtTimeout(r, missing) && !s.isPendingAfterFault(r, missing) {
 			s.checkListedHost(r, missing)
 		}
 	}
+}
+
+// isPendingAfterFault reports whether missing names a host of the request for an overdue trace that is pending within maxRecoveryTime
+// of some host's fault. The log does not say whose report the trace lacks.
+func (s *randomSchedule) isPendingAfterFault(r *simulatedRequest, missing manifest.Missing) bool {
+	hasRecentFault := func(host *simulatedHost) bool {
+		return s.hasHadFault(host) && s.faults[host].endsAt >= s.now-maxRecoveryTime
+	}
+	return missing.Cause == manifest.CauseOverdue && len(s.state.GetTriggers(r.id)) > 0 && slices.ContainsFunc(s.hosts, hasRecentFault) &&
+		r.hasVisit(func(visit *simulatedVisit) bool { return visit.host.Name == missing.Host })
 }
 
 // isActiveAtTimeout reports whether missing says still_running of a host of a request that wrote a record too late for
