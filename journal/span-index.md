@@ -87,6 +87,9 @@ The first version slowed down when the machine's processors were 75% busy. That 
 32 processors it never slowed, and took 57% of the coordinators' time at 8,000 traces per second. It now looks only at the processors that the process may use, only while the node collects, and it also yields to a stored rate that
 it could not follow anyway. A low thread priority was not tried: a descheduled thread that holds a Go processor stalls the garbage collector for everyone.
 
+With three coordinators on four processors that other programs also used, the index then took 0.7 to 1% of a coordinator's profile: at 2,000 and 4,000 traces of 100 KB per second, and at 35,000 small ones.
+The effect on goodput was below the noise of that machine. Three alternating pairs at 50,000 small traces per second gave 42,900 to 49,500 without the index, and 36,200 to 49,500 with it.
+
 ## What remains
 
 Each replica decodes every span for its own index, so a cluster pays three times 0.6 ms for a trace. A replica with a hole already copies the files of the others. Building each new file on only one would cut the cost to a third,

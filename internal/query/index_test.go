@@ -90,8 +90,12 @@ func TestIndexRulesOutTracesOfOldPacks(t *testing.T) {
 	s.addOrders(1, 1010)
 	_, readCount := s.search(`{ .amount = 7 }`, model.Query{Limit: 100})
 	require.Equal(t, 1010, readCount, "nothing is indexed yet")
+	_, unindexedBytes := s.Index.CountBytes()
+	require.EqualValues(t, 1010, unindexedBytes)
 
 	s.catchUp()
+	_, unindexedBytes = s.Index.CountBytes()
+	require.Zero(t, unindexedBytes)
 	_, fileCount := s.readFiles()
 	require.Less(t, fileCount, 16, "about 80 files have been merged")
 	for text, expected := range map[string]int{

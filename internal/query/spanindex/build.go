@@ -52,7 +52,7 @@ func (x *Index) extendTail(ctx context.Context, state *catalog.Catalog) (hasMore
 func (x *Index) backfillOnce(ctx context.Context, state *catalog.Catalog) (hasProgressed bool, err error) {
 	m := &x.maintenance
 	holes := listHoles(*x.files.Load(), state, x.tail.coverage.Start)
-	m.holeBytes = catalog.ExtentSet(holes).CountBytes()
+	x.holeBytes.Store(catalog.ExtentSet(holes).CountBytes())
 	if m.backfill == nil && len(holes) > 0 {
 		if hasCopied, err := x.copyOnce(ctx, state, holes); hasCopied || err != nil {
 			return hasCopied, err

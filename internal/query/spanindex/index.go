@@ -71,10 +71,10 @@ type Index struct {
 	// files is sorted by position, and replaced as a whole.
 	files        atomic.Pointer[[]*file]
 	rewriteCount atomic.Int64
-	// unindexedBytes is the size of the part of the log that a query has to scan.
-	unindexedBytes atomic.Int64
-	isGapless      atomic.Bool
-	demand         wait.Signal
+	// holeBytes is the size of the holes, and tailEnd the position from which the log is not indexed. Metrics read them at any time.
+	holeBytes, tailEnd atomic.Int64
+	isGapless          atomic.Bool
+	demand             wait.Signal
 
 	// tailMutex guards the content of tail, and snapshot. Only the maintenance goroutine changes tail.
 	tailMutex sync.Mutex
@@ -155,7 +155,8 @@ func (x *Index) CountBytes() (fileBytes, unindexedBytes int64) {
 	for _, listed := range *x.files.Load() {
 		fileBytes += listed.size
 	}
-	return fileBytes, x.unindexedBytes.Load()
+	state := x.options.Log.GetCatalog()
+	return fileBytes, x.holeBytes.Load() + max(state.EndPosition-max(x.tailEnd.Load(), state.StartPosition), 0)
 }
 
 // listFiles returns the files and an encoding of the builder. That is made on demand, because most are never queried.

@@ -49,7 +49,6 @@ type maintenanceState struct {
 	// isSettled says that there was no hole and no merge to do, and that the files have not changed since. It keeps the idle cost
 	// independent of the count of files.
 	isSettled bool
-	holeBytes int64
 	expiredAt time.Time
 	// lastNumber is that of the newest file.
 	lastNumber       uint64
@@ -91,8 +90,8 @@ func (x *Index) runRound(ctx context.Context) (hasMore bool, err error) {
 		return false, err
 	}
 	defer func() {
-		x.unindexedBytes.Store(x.maintenance.holeBytes + state.EndPosition - x.tail.coverage.End)
-		x.isGapless.Store(x.maintenance.holeBytes == 0 && !x.options.Log.IsDiskLow())
+		x.tailEnd.Store(x.tail.coverage.End)
+		x.isGapless.Store(x.holeBytes.Load() == 0 && !x.options.Log.IsDiskLow())
 	}()
 	if x.options.Log.IsDiskLow() {
 		return false, nil
@@ -104,7 +103,7 @@ func (x *Index) runRound(ctx context.Context) (hasMore bool, err error) {
 	x.maintenance.isSettled = true
 	hasMerged, mergeErr := x.mergeOnce(ctx, state)
 	hasBackfilled, backfillErr := x.backfillOnce(ctx, state)
-	if mergeErr != nil || x.maintenance.holeBytes > 0 {
+	if mergeErr != nil || x.holeBytes.Load() > 0 {
 		x.maintenance.isSettled = false
 	}
 	return hasMore || hasMerged || hasBackfilled, errors.Join(err, mergeErr, backfillErr)
