@@ -9,7 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log"
+	"net/http"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -102,8 +104,31 @@ func (b benchmark) measureCores(name string, step func() error) error {
 	return nil
 }
 
+// waitForSpanIndex returns once a coordinator has indexed the spans of all stored traces, which takes longer than the fill.
+func (b benchmark) waitForSpanIndex(node *localcluster.Node) error {
+	for ; ; time.Sleep(time.Second) {
+		request, err := http.NewRequestWithContext(b.ctx, http.MethodGet, node.APIURL+"/metrics", nil)
+		if err != nil {
+			return err
+		}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		text, err := io.ReadAll(response.Body)
+		if err = errors.Join(err, response.Body.Close()); err != nil || strings.Contains(string(text), "\nretrace_span_index_pending_bytes 0\n") {
+			return err
+		}
+	}
+}
+
 func (b benchmark) measureIdle() error {
-	time.Sleep(cpuInterval / 2) // The work of the start or of the fill ends.
+	time.Sleep(cpuInterval / 2) // The work of the start ends.
+	for _, node := range b.Coordinators {
+		if err := b.waitForSpanIndex(node); err != nil {
+			return err
+		}
+	}
 	return b.measureCores("idle", func() error { return nil })
 }
 
