@@ -107,6 +107,18 @@ func TestSimulatorRepeatsAnUpgradeThatReachedNoCoordinator(t *testing.T) {
 	require.Greater(t, actual.Faults[1].EndS, actual.Faults[0].EndS)
 }
 
+// No trigger is accepted before a majority has synced it, so this fails if the stall misses the coordinators' way to sync.
+func TestSimulatorDelaysEveryAnswerByAStallOfAllDisks(t *testing.T) {
+	t.Parallel()
+	actual := requireSimulatorReport(t, "run", smokeScenario, "--binary", retraceBinary, "--set", "warmup_s=0", "--set", "duration_s=3", "--set", "drain_s=25",
+		"--set", "background.wrap_s=60", "--set", "triggers=[{name: slow, classes: {payment: 1}, start_s: 2, rate_per_s: 20}]",
+		"--set", "faults=[{at_s: 0, action: stall_disk, target: storage_node, count: all, duration_s: 6}]")
+	require.Len(t, actual.Faults[0].Nodes, 3)
+	latency := actual.Triggers["slow"].AcceptanceLatencyMS
+	require.Positive(t, latency.SampleCount)
+	require.Greater(t, *latency.P50, 2500.0)
+}
+
 func TestSimulatorFindsNoViolationUnderFaults(t *testing.T) {
 	t.Parallel()
 	for name, coordinatorCount := range map[string]string{"direct": "3", "gateways": "5"} {
