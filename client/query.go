@@ -27,6 +27,8 @@ type Sample struct {
 	TracesRead int  `json:"traces_read"`
 	// CandidateTraces is the count of the traces that the index could not rule out. It is an estimate if IsSampled is set.
 	CandidateTraces int `json:"candidate_traces"`
+	// DeferredTraces is the count of traces of any time that wait on their hosts. The result lacks them.
+	DeferredTraces int `json:"deferred_traces,omitempty"`
 }
 
 // Metrics is the result of GetMetrics.

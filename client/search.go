@@ -47,6 +47,8 @@ type Page struct {
 	CoveredTo   time.Time `json:"covered_to,omitzero"`
 	// TimedOut says that Query.ReadTime ended the page, so older traces may match although it is short.
 	TimedOut bool `json:"timed_out,omitempty"`
+	// DeferredTraces is the count of traces of any time that wait on their hosts, and may match later. Only a search that reads spans sets it.
+	DeferredTraces int `json:"deferred_traces,omitempty"`
 	// PossibleMatches is empty.
 	//
 	// Deprecated: A search finds every match.

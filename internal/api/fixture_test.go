@@ -152,6 +152,8 @@ func (b *fakeBackend) AggregateShard(ctx context.Context, _ int, request query.A
 	return query.NewEngine(nil).Aggregate(ctx, b, request)
 }
 
+func (*fakeBackend) CountDeferred() int { return 0 }
+
 // ListParts makes every trace a candidate.
 func (b *fakeBackend) ListParts(context.Context, *spanindex.Selection) ([]spanindex.Part, error) {
 	var candidates []spanindex.Candidate

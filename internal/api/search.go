@@ -59,6 +59,7 @@ func buildPage(traces *model.Query, result query.SearchResult, pageSize int, sta
 		last = &matches[pageSize-1].Cursor
 	}
 	page := client.Page{Traces: make([]client.Summary, len(matches)), TimedOut: result.TimedOutAt != nil, CoveredFrom: traces.From.UTC(), CoveredTo: traces.To.UTC()}
+	page.DeferredTraces = result.DeferredCount
 	for index, match := range matches {
 		page.Traces[index] = match.Summary
 	}

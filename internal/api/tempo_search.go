@@ -317,6 +317,9 @@ func describeTempoMetrics(metrics *client.Metrics, addValues func(series client.
 	if metrics.Sample.IsSampled {
 		response["status"] = "PARTIAL"
 		response["message"] = fmt.Sprintf("estimated from a uniform sample of %d of about %d traces", metrics.Sample.TracesRead, metrics.Sample.CandidateTraces)
+	} else if metrics.Sample.DeferredTraces > 0 {
+		response["status"] = "PARTIAL"
+		response["message"] = fmt.Sprintf("%d deferred traces are not collected yet", metrics.Sample.DeferredTraces)
 	}
 	return response
 }

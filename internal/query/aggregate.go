@@ -52,7 +52,8 @@ type AggregateRequest struct {
 type Aggregate struct {
 	Cells []*Cell
 	// IsOverflowed says that some keys were not counted.
-	IsOverflowed bool
+	IsOverflowed  bool
+	DeferredCount int // See Shard.CountDeferred.
 	// ReadCount of about CandidateCount traces were read. They are equal unless IsSampled.
 	ReadCount, CandidateCount int
 	IsSampled, IsWeighted     bool // See client.Sample.
@@ -104,6 +105,7 @@ func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRe
 		defer cells.finishTrace()
 		return countTrace(trace)
 	}
+	result.DeferredCount = shard.CountDeferred()
 	selection := p.Selection
 	if s.visitsAll {
 		selection.Queries = []*traceql.Query{everySpan}
@@ -250,6 +252,7 @@ func (m *mergedCells) addAggregate(result Aggregate) error {
 	m.isOverflowed = m.isOverflowed || result.IsOverflowed
 	m.sample.IsSampled = m.sample.IsSampled || result.IsSampled
 	m.sample.IsWeighted = m.sample.IsWeighted || result.IsWeighted
+	m.sample.DeferredTraces += result.DeferredCount
 	m.sample.TracesRead += result.ReadCount
 	m.sample.CandidateTraces += result.CandidateCount
 	for _, cell := range result.Cells {

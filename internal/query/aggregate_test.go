@@ -170,6 +170,23 @@ func TestSampleErrorCoversTheExactValue(t *testing.T) {
 	assert.Less(t, relativeErrorSum/float64(seedCount*len(texts)), 0.35, "the intervals are too wide to say anything")
 }
 
+func TestResultsCountTheDeferredTracesOfEachShardOnce(t *testing.T) {
+	cluster := querytest.NewCluster(t, 8, 1<<20)
+	for number := 1; number <= 40; number++ { // One shard has every match, so the search asks it twice.
+		trace := newTestTrace(number, baseTime)
+		cluster.Shards[0].AddRevision(trace.createRevision("slow", trace.createSpan(otlptest.NewSource("web"), "h", 1, 0, createMessage("get", baseTime, 1, false))))
+	}
+	cluster.Shards[0].DeferredCount = 5
+	cluster.Shards[3].DeferredCount = 2
+	assert.Equal(t, 7, computeMetrics(t, cluster, "{} | rate()", noTimeout).Sample.DeferredTraces)
+	request := query.SearchRequest{Filter: createFilter("{}"), Timeout: noTimeout}
+	request.Traces.Limit = 30
+	result, err := query.Search(t.Context(), cluster, request)
+	require.NoError(t, err)
+	assert.Len(t, result.Matches, 30)
+	assert.Equal(t, 7, result.DeferredCount)
+}
+
 func TestTooManySeriesAreRefused(t *testing.T) {
 	cluster := storePayments(t, 1, 1, 300, func(payment) bool { return false })
 	request := query.MetricsRequest{Filter: createFilter("{} | rate() by (.request.id)"), Step: 30 * time.Millisecond, Timeout: noTimeout}

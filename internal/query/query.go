@@ -33,6 +33,8 @@ type Filter struct {
 // Shard is the replica that an Engine reads. It must reflect every commit before the request.
 type Shard interface {
 	ListParts(ctx context.Context, selection *spanindex.Selection) ([]spanindex.Part, error)
+	// CountDeferred returns the count of traces that wait on their hosts, and so are in no result yet.
+	CountDeferred() int
 	// ReadTraces returns a prefix of the traces, at least one, within store.SearchReadBytes. It leaves out the revisions from
 	// the shard's element of endPositions on, if there is one.
 	ReadTraces(ctx context.Context, ids []model.TraceID, endPositions []int64, withData bool) ([]model.StoredTrace, error)

@@ -90,7 +90,8 @@ type SearchResult struct {
 	Matches []Match
 	// TimedOutAt is set if the timeout ended the search. It has read every trace that is newer than that cursor or has it.
 	// Unless the order is by duration, Matches is complete up to there.
-	TimedOutAt *model.Cursor
+	TimedOutAt    *model.Cursor
+	DeferredCount int // See Shard.CountDeferred.
 }
 
 // AddMatch inserts match, unless the result has its trace or limit better ones.
@@ -118,6 +119,7 @@ func (e *Engine) Search(ctx context.Context, shard Shard, request SearchRequest)
 	}
 	s := &shardSearch{scan: scan{engine: e, shard: shard, plan: p, memory: memoryAccount{limits: e.budget}}, request: &request, deadline: time.Now().Add(request.Timeout)}
 	defer s.memory.release()
+	s.DeferredCount = shard.CountDeferred()
 	s.visit = s.addTrace
 	if request.Traces.SlowestFirst {
 		err = s.findSlowest(ctx)
@@ -280,7 +282,10 @@ func Search(ctx context.Context, cluster Cluster, request SearchRequest) (Search
 		if err != nil {
 			return SearchResult{}, err
 		}
-		for _, result := range results {
+		for shard, result := range results {
+			if requests[shard] == &request { // It is the shard's first answer.
+				merged.DeferredCount += result.DeferredCount
+			}
 			merged.addResult(result, limit)
 		}
 		for shard, result := range results {

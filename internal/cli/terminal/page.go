@@ -42,6 +42,9 @@ func PrintPage(output io.Writer, page client.Page) error {
 		}
 		table.AddRow(row...)
 	}
+	if page.DeferredTraces > 0 {
+		table.AddSection(describeDeferredTraces(page.DeferredTraces))
+	}
 	if page.TimedOut {
 		table.AddSection("The search ended at --read-time. It has read the traces back to " + page.CoveredFrom.Local().Format(timeLayout) + ", and older ones may match.")
 	}

@@ -48,7 +48,14 @@ func describeSample(sample client.Sample) string {
 	if sample.IsWeighted {
 		text += " Some also count for the requests that a rule's max_per_second skipped."
 	}
+	if sample.DeferredTraces > 0 {
+		text += " " + describeDeferredTraces(sample.DeferredTraces)
+	}
 	return text
+}
+
+func describeDeferredTraces(count int) string {
+	return fmt.Sprintf("%d deferred traces still wait on their hosts, and are not included.", count)
 }
 
 func formatLabels(labels map[string]string) string {

@@ -34,6 +34,7 @@ type Shard struct {
 	Peer *spanindex.Index
 	// PageReadCount counts the pages that indexes have read.
 	PageReadCount int
+	DeferredCount int
 
 	mutex     sync.Mutex
 	state     catalog.Catalog
@@ -203,6 +204,9 @@ func (s *Shard) CopyBody(ctx context.Context, replica peer.Replica, path string,
 	}
 	return err
 }
+
+// CountDeferred returns DeferredCount.
+func (s *Shard) CountDeferred() int { return s.DeferredCount }
 
 // ListParts and ReadTraces implement query.Shard.
 func (s *Shard) ListParts(ctx context.Context, selection *spanindex.Selection) ([]spanindex.Part, error) {
