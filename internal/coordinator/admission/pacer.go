@@ -21,6 +21,8 @@ const (
 	minPacedPerSecond   = 16
 	// bucketDuration covers two of the node's longest ticks, because triggers arrive in batches.
 	bucketDuration = 2 * pacing.MaxTick
+	// minBucketTraces covers the bursts in which lagging hosts send a low rate: minPacedPerSecond for twice maxQueueDelay.
+	minBucketTraces = 32
 )
 
 // pacer is a leaky bucket whose rate holds the hosts' lag at targetQueueDelay. That rate is the mean admitted rate times a
@@ -60,7 +62,7 @@ func (p *pacer) setDelay(now, delay time.Duration, isRefusing bool) {
 }
 
 func (p *pacer) getBucketSize() float64 {
-	return (minPacedPerSecond + p.meanPerSecond) * bucketDuration.Seconds()
+	return max(minBucketTraces, (minPacedPerSecond+p.meanPerSecond)*bucketDuration.Seconds())
 }
 
 func (p *pacer) getLoad() float64 {

@@ -55,3 +55,18 @@ func TestLaggingHostLimitsTheHeaviestNameToItsCapacity(t *testing.T) {
 		require.InDelta(t, capacity, host.run(time.Second, flow{"storm", "", capacity})[0], 0.5, "offered=%d", offered)
 	}
 }
+
+// Processes that get little CPU lag and send their triggers in bursts. Refusing so few would not shorten the lag.
+func TestPacerAdmitsTheBurstsOfALowRateWhileHostsLag(t *testing.T) {
+	const burstInterval, burstCount = 800 * time.Millisecond, 8
+	var p pacer
+	for now := time.Duration(0); now < 20*time.Second; now += burstInterval {
+		p.setDelay(now, 600*time.Millisecond, false)
+		for range burstCount {
+			if load := p.getLoad(); load >= 1 {
+				t.Fatalf("the load at %v is %.2f, expected below 1", now, load)
+			}
+			p.addTrace()
+		}
+	}
+}
