@@ -23,6 +23,16 @@ It took 4.2 s with one processor, 10.5 s with 8, and 16 s with 32 on 8 shared co
 In one run of the README's command on 2 cores of a busy machine, `TestSimulatorChecksAndSamplesDuringASoak` and `TestSimulatorMergesTheResultsOfThreeMachines` had triggers refused as overload. Every other test passed.
 A guess was that `test/plugins`, which runs beside them, starves them. On 2 cores of a quiet machine they passed in three runs with that package beside them, and in three with a lock that delayed it, so the lock was not kept.
 
+16 busy loops on those 2 cores did not reproduce it. Stopping every process at random did (SIGSTOP for a mean of 60 ms, then 15 ms of running).
+Hosts then lag and send their triggers in bursts, and at 120 triggers/s the bucket of the `host_lag` pacer held about 3 traces. It now holds at least 32.
+
+| Share of the time that processes run | Refused before | Refused after |
+|---|---|---|
+| 20% | 0 to 11 (`f4a6daf`: 8 to 18) | 0, and every trace complete |
+| 12% | 45 to 107 | 0 |
+
+At 12% the scenario still fails. Hosts overwrite spans, because they hold 1.6 s of history, and one run had 5 traces unfinished after its drain of 12 s.
+
 ## Other causes
 
 | Test | Cause | Change |
@@ -42,7 +52,7 @@ These failed only with a load average above 200 on 32 cores, and are unchanged:
 
 | Test | Cause |
 |---|---|
-| `TestSimulatorCompletesSmoke` | The cluster refused triggers or answered 503. |
+| `TestSimulatorCompletesSmoke` | The cluster answered 503. Its refused triggers are [explained above](#smoke-scenarios-on-2-cores). |
 | `TestCertificatesRotateUnderLoad` | [Every connection needs a new handshake at once](handshake-collapse.md). The outage is shorter now, but can still pass a trigger's 8 s. |
 
 The S3 test server names its sockets in `/tmp` by port, so runs in different network namespaces of one machine can remove each other's sockets.
