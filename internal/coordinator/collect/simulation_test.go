@@ -76,6 +76,7 @@ func TestRegressionSeeds(t *testing.T) {
 		"fold postponed past the deadline":  {103979959},
 		"visit killed before the period":    {301918786},
 		"callee that the registry forgot":   {304338665},
+		"silence that ends while overdue":   {74900},
 		"host that lags at an acceptance":   {600005600, 602307513, 602467568},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -175,6 +175,9 @@ func (e *Engine) addExceptions(t *trace, described *manifest.Manifest) (shared [
 	isNewPeriod := previous.number == 0 || previous.status == model.StatusCollecting || // The log may lack the losses of a partial one.
 		facts.TriggeredAt != previous.facts.TriggeredAt || facts.Start < previous.facts.Start-maxStartDrift
 	ofFleet, hasGap := e.tracker.GetExceptions(facts, isNewPeriod && !e.tracker.HadHistoryAtDeferral(facts)), described.HasGap()
+	if isNewPeriod && facts.DeferredAt != 0 && !e.tracker.HasAnswersToDeferral(facts) { // Only its answer to the grant excuses a drained host.
+		facts.DeferredAt, t.facts.DeferredAt = facts.TriggeredAt, facts.TriggeredAt
+	}
 	isIrrelevant := func(exception manifest.Exception) bool { return !exception.AppliesTo(facts, hasGap) }
 	earlier := *facts
 	earlier.WrittenAt = previous.facts.WrittenAt

@@ -46,10 +46,15 @@ func (b historyBounds) findStart(fedAt time.Duration) time.Duration {
 	return never
 }
 
-// HadHistoryAtDeferral reports whether a trace was deferred in this term, and every host that has answered its deferred key had the history
-// of its period then.
+// HasAnswersToDeferral reports whether a trace was deferred, and the tracker has kept what the hosts answered to its deferred key. An
+// election or a discarded key loses that.
+func (t *Tracker) HasAnswersToDeferral(facts *manifest.Facts) bool {
+	return facts.DeferredAt > t.firstDeferralAt
+}
+
+// HadHistoryAtDeferral reports whether every host that has answered the deferred key of a trace had the history of its period then.
 func (t *Tracker) HadHistoryAtDeferral(facts *manifest.Facts) bool {
-	return facts.DeferredAt > t.firstDeferralAt && max(t.historyBounds.findStart(facts.DeferredAt), t.history.knownSince) < facts.Start
+	return t.HasAnswersToDeferral(facts) && max(t.historyBounds.findStart(facts.DeferredAt), t.history.knownSince) < facts.Start
 }
 
 // HoldOverwrites says whether some trace is deferred, for which ListOverwrites must not forget.

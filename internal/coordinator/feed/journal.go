@@ -176,6 +176,7 @@ func (t *Tracker) recordDiscardedKeys(host *Host) {
 	discarded, proof := t.options.Log.getLastDiscarded(), t.getProof(host)
 	if host.position < discarded.position && proof.AcknowledgedAt < discarded.time {
 		t.journal.addLoss(manifest.Exception{Host: host.Name, Reason: model.ReasonUnreachable, Proof: proof, To: discarded.time + MaxLag})
+		t.firstDeferralAt = max(t.firstDeferralAt, discarded.time+MaxLag)
 	}
 }
 

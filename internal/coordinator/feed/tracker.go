@@ -90,7 +90,7 @@ type Tracker struct {
 	watchStart    time.Duration // Every host watches the triggers from then on.
 	journal       journal
 	historyBounds historyBounds
-	// firstDeferralAt is the time of the traces that were deferred at the election.
+	// firstDeferralAt is the time after which the tracker has every host's answer to the deferred keys.
 	firstDeferralAt time.Duration
 	// wasFeedEmpty says that the shard had had no trigger at the election.
 	wasFeedEmpty bool

@@ -162,9 +162,11 @@ func (l *Log) findClosedSince(writtenAt time.Duration) []Interval {
 
 // View is the log as it was before one time.
 type View struct {
-	log        *Log
-	before     time.Duration
-	watermarks []Watermark
+	log    *Log
+	before time.Duration
+	// hasLaterIntervals adds the intervals of the updates from before on, including those that were withdrawn since.
+	hasLaterIntervals bool
+	watermarks        []Watermark
 }
 
 // GetView returns the log without the updates that were applied at before or later. If the log has forgotten that version, the view
@@ -191,7 +193,7 @@ func (l *Log) GetNextVersion() time.Duration { return l.GetWatermark().AppliedAt
 // findView is GetView for a caller that needs only the watermarks.
 func (l *Log) findView(before time.Duration) View {
 	count := sort.Search(len(l.watermarks), func(index int) bool { return l.watermarks[index].AppliedAt >= before })
-	return View{l, before, l.watermarks[:count]}
+	return View{log: l, before: before, watermarks: l.watermarks[:count]}
 }
 
 // GetWatermark returns the latest watermark of the view.
@@ -221,10 +223,16 @@ func (v View) AppendExceptions(dst []manifest.Exception, id model.TraceID, facts
 	return v.appendIntervals(dst, v.log.open, id, facts)
 }
 
+// WithLaterIntervals returns a view that has each interval of v or of any later version of the log.
+func (v View) WithLaterIntervals() View {
+	v.hasLaterIntervals = true
+	return v
+}
+
 func (v View) appendIntervals(dst []manifest.Exception, intervals []Interval, id model.TraceID, facts *manifest.Facts) []manifest.Exception {
 	for index := range intervals {
 		interval := &intervals[index]
-		if interval.AddedAt < v.before && interval.RemovedAt >= v.before && interval.Concerns(id, facts) {
+		if (interval.AddedAt < v.before || v.hasLaterIntervals) && interval.RemovedAt >= v.before && interval.Concerns(id, facts) {
 			dst = append(dst, interval.Exception)
 		}
 	}

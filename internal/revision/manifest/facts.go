@@ -23,7 +23,7 @@ type Facts struct {
 	// TriggeredAt is the time from which a host must have watched the trace. It is when its latest trigger entered the feed.
 	TriggeredAt time.Duration
 	// DeferredAt is zero unless that trigger was deferred. It is then the time by which the hosts were told to pin the trace, and
-	// TriggeredAt that of the grant.
+	// TriggeredAt that of the grant. They are equal if the leader has lost the hosts' earlier answers.
 	DeferredAt time.Duration
 	// FedAt is the time at which the key last entered the feed, which a renewal also sets.
 	FedAt     time.Duration

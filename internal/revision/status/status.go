@@ -134,10 +134,7 @@ func applyCoverage(id model.TraceID, stored *manifest.Manifest, state State) Pha
 		*stored = judged
 		return PhaseUnsettled
 	}
-	exceptions := state.Log.GetView(manifest.MaxTime).AppendExceptions(nil, id, facts)
-	if len(state.Triggers) > 0 {
-		exceptions = view.AppendExceptions(exceptions, id, facts)
-	}
+	exceptions := view.WithLaterIntervals().AppendExceptions(nil, id, facts) // A host that has returned may have a pending report.
 	for _, silence := range state.Log.GetSilences() {
 		if latest.Time-silence.Exceptions[0].Proof.ReadUntil >= minUnreachableLag {
 			exceptions = append(exceptions, silence.Exceptions...)
