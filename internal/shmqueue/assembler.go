@@ -13,8 +13,10 @@ const (
 
 // assembly is the incomplete span of one subqueue.
 type assembly struct {
-	data      []byte
-	isDropped bool // The remaining fragments are skipped.
+	data []byte
+	// reservedBytes is the capacity that was requested for data. The pool may have returned more, which must not cause a drop.
+	reservedBytes int
+	isDropped     bool // The remaining fragments are skipped.
 }
 
 // assembler joins the fragments of large spans in the heap.
@@ -22,7 +24,7 @@ type assembler struct {
 	memory Memory
 	// maxAssembledBytes limits one assembly. Their total is checked against memory only beyond that size.
 	maxAssembledBytes int
-	heldBytes         int // The capacity of all assemblies.
+	heldBytes         int // The sum of assembly.reservedBytes.
 	spare             []byte
 }
 
@@ -37,7 +39,7 @@ func (a *assembler) deliverFragment(q *queueReader, current *assembly, kind reco
 			a.spare = make([]byte, 0, firstAssemblyBytes)
 		}
 		current.data, a.spare = append(a.spare, fragment...), nil
-		a.heldBytes += cap(current.data)
+		a.reserveBytes(current, firstAssemblyBytes)
 		return !isOpen
 	}
 	if current.data != nil && !a.appendFragment(current, fragment) {
@@ -59,19 +61,24 @@ func (a *assembler) appendFragment(current *assembly, fragment []byte) bool {
 	if byteCount > a.maxAssembledBytes {
 		return false
 	}
-	if byteCount > cap(current.data) {
+	if byteCount > current.reservedBytes {
 		capacity := min(assemblyGrowthFactor*byteCount, a.maxAssembledBytes)
-		heldBytes := a.heldBytes - cap(current.data) + capacity
+		heldBytes := a.heldBytes - current.reservedBytes + capacity
 		if heldBytes > a.maxAssembledBytes && !a.memory.CanAllocate(capacity) {
 			return false
 		}
 		grown := append(bufferpool.Bytes.Get(capacity), current.data...)
 		a.discardAssembly(current)
 		current.data = grown
-		a.heldBytes += cap(grown)
+		a.reserveBytes(current, capacity)
 	}
 	current.data = append(current.data, fragment...)
 	return true
+}
+
+func (a *assembler) reserveBytes(current *assembly, byteCount int) {
+	current.reservedBytes = byteCount
+	a.heldBytes += byteCount
 }
 
 func (a *assembler) discardAssembly(current *assembly) {
@@ -80,6 +87,6 @@ func (a *assembler) discardAssembly(current *assembly) {
 	} else {
 		bufferpool.Bytes.Put(current.data)
 	}
-	a.heldBytes -= cap(current.data)
+	a.heldBytes -= current.reservedBytes
 	*current = assembly{}
 }
