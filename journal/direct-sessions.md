@@ -26,4 +26,13 @@ forwarded byte and 15 µs for two more frames, a coordinator breaks even at 12 K
 | Direct from 300 KB/s | 214; 222; 230 | 30.1 GB | 103 to 111 | 1,620 | 847 to 918 |
 
 It saves 16 KB per trace and no CPU time. We had expected 5%. A move loses the reports in flight and makes the host repeat every pin, at the start of the storm.
-So it is off by default. Whether it pays where the network binds needs real machines.
+
+The same for 24 s with TLS, after the status had moved to read time:
+
+| | Coordinator µs per trace | Refused of 287,180 | Pin p50, ms | Answer p50; p99, ms |
+|---|---|---|---|---|
+| Gateways | 255; 292; 315 | 0; 3,728; 0 | 103 to 130 | 308 to 354; 433 to 508 |
+| Direct from 300 KB/s | 272; 277; 286 | 663; 0; 0 | 95 to 101 | 279 to 284; 539 to 672 |
+
+The move is now cheaper, and the median CPU time 5% lower, which is within the noise. The switch stays off by default, because on a large fleet it opens
+connections at the start of a storm and lengthens the feed's interval. Whether it pays where the network binds needs real machines.

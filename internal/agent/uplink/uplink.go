@@ -74,7 +74,7 @@ type Options struct {
 	DirectSessions bool
 	// DirectBytesPerSecond, unless it is zero, does the same while the host sends each coordinator that much span data on average.
 	// It saves the same bytes on the hosts that send most, at no cost in CPU time from about 300,000. It is off because the move at the
-	// start of a storm delays answers by a second. Turn it on where bandwidth binds on a large fleet (journal/direct-sessions.md).
+	// start of a storm delays some answers. Turn it on where bandwidth binds on a large fleet (journal/direct-sessions.md).
 	DirectBytesPerSecond int64
 	Buffer               Buffer
 	// BacklogBytes limits the span data in all send queues.
