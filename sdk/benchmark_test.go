@@ -31,6 +31,7 @@ func (discardSink) Flush()                                      {}
 func (discardSink) AddSpan(*otlp.Source, model.TraceID, []byte) {}
 func (discardSink) AddEvent(*model.Event)                       {}
 func (discardSink) MarkDropped(model.TraceID)                   {}
+func (discardSink) MarkRecordLost(model.TraceID)                {}
 func (discardSink) RecordDrop(time.Duration)                    {}
 
 func connectDiscardingProvider(t testing.TB) *sdk.Provider {

@@ -135,6 +135,8 @@ func (sink *librarySink) AddEvent(event *model.Event) { sink.lockPipeline().AddE
 
 func (sink *librarySink) MarkDropped(id model.TraceID) { sink.lockPipeline().MarkDropped(id) }
 
+func (sink *librarySink) MarkRecordLost(id model.TraceID) { sink.lockPipeline().MarkRecordLost(id) }
+
 func (sink *librarySink) RecordDrop(since time.Duration) {
 	sink.lockPipeline().RecordLoss(since, false)
 }

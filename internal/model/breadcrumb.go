@@ -89,8 +89,10 @@ const (
 	EventCall
 	// EventVisitEnd sets VisitID, Visit, SpanCount and CallCount.
 	EventVisitEnd
-	// EventVisitAbort sets VisitID. It says that the visit's end will never arrive: its process is gone, or dropped the end.
+	// EventVisitAbort sets VisitID. It says that the visit's process is gone, and with it the span that was open.
 	EventVisitAbort
+	// EventVisitEndDropped sets VisitID. It says that the visit has ended and its end was dropped. All its spans may have arrived.
+	EventVisitEndDropped
 )
 
 // Event is an exact breadcrumb record from the Go library or an SDK plug-in.

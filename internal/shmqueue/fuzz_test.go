@@ -38,6 +38,8 @@ func (s *checkingSink) AddEvent(event *model.Event) {
 
 func (s *checkingSink) MarkDropped(model.TraceID) { s.callCount++ }
 
+func (s *checkingSink) MarkRecordLost(model.TraceID) { s.callCount++ }
+
 func (s *checkingSink) RecordDrop(time.Duration) { s.callCount++ }
 
 func FuzzDrain(f *testing.F) {

@@ -82,7 +82,7 @@ func TestDropsMarkExactlyTheirTraces(t *testing.T) {
 		require.Equal(t, model.TraceID{byte(len(records.Spans) + index + 1)}, id)
 	}
 	require.Equal(t, 60, len(records.Spans)+len(records.DroppedIDs))
-	require.Equal(t, 60, len(records.FilterEvents(model.EventVisitEnd))+len(records.FilterEvents(model.EventVisitAbort)), "no visit stays open")
+	require.Equal(t, 60, len(records.FilterEvents(model.EventVisitEnd))+len(records.FilterEvents(model.EventVisitEndDropped)), "no visit stays open")
 }
 
 func TestDropBeyondTheLaneIsLossOfAllTraces(t *testing.T) {

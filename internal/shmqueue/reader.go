@@ -38,8 +38,10 @@ type Sink interface {
 	AddSpan(source *otlp.Source, id model.TraceID, span []byte)
 	// AddEvent receives a valid breadcrumb.
 	AddEvent(event *model.Event)
-	// MarkDropped says that a record of the trace was dropped, by the client or for its size or the lack of memory.
+	// MarkDropped says that a span of the trace was dropped, for its size or the lack of memory.
 	MarkDropped(id model.TraceID)
+	// MarkRecordLost says that a record of the trace was invalid or was dropped by the client. It need not have been a span.
+	MarkRecordLost(id model.TraceID)
 	// RecordDrop says that records written between `since` ago and now may be missing.
 	RecordDrop(since time.Duration)
 	// Flush follows each chunk of records, each fragmented span and each Drain.
@@ -406,7 +408,7 @@ func (d *drainer) deliverLine(q *queueReader, line []byte, sink Sink) bool {
 		q.deliverEvent(&record.Event, sink)
 	case record.Event.TraceID != model.TraceID{}:
 		d.invalidRecordCount.Add(1)
-		sink.MarkDropped(record.Event.TraceID)
+		sink.MarkRecordLost(record.Event.TraceID)
 	case record.LossAge > 0:
 		sink.RecordDrop(record.LossAge + q.getMaxUnreadAge())
 	default:
@@ -420,10 +422,10 @@ func (d *drainer) deliverDropped(q *queueReader, payload []byte, sink Sink) bool
 		return false
 	}
 	if len(payload) == traceIDBytes {
-		sink.MarkDropped(model.TraceID(payload))
+		sink.MarkRecordLost(model.TraceID(payload))
 		return true
 	}
-	d.event = model.Event{TraceID: model.TraceID(payload), Kind: model.EventVisitAbort, VisitID: binary.BigEndian.Uint64(payload[traceIDBytes:])}
+	d.event = model.Event{TraceID: model.TraceID(payload), Kind: model.EventVisitEndDropped, VisitID: binary.BigEndian.Uint64(payload[traceIDBytes:])}
 	q.deliverEvent(&d.event, sink)
 	return true
 }

@@ -8,12 +8,17 @@ import (
 // maxDeferredRefusalCount limits the watched traces whose record of a refusal waits for free pages.
 const maxDeferredRefusalCount = 1 << 13
 
-// MarkRefused records that the trace may lack a span. It overwrites nothing, so the caller need not wait while IsFull. It then
+// MarkRecordLost records that the trace may lack a span. Unlike MarkDropped, it confirms no loss.
+func (b *Buffer) MarkRecordLost(id model.TraceID) {
+	b.handleRecord(id, b.ring.AddRefusal(b.clock.Now, id))
+}
+
+// MarkRefused is MarkRecordLost for a refused request. It overwrites nothing, so the caller need not wait while IsFull. It then
 // returns false, and the caller records a loss. That does not cover a finished trace, so the record of a watched one follows later.
 func (b *Buffer) MarkRefused(id model.TraceID) (isRecorded bool) {
 	switch {
 	case !b.IsFull():
-		b.handleRecord(id, b.ring.AddRefusal(b.clock.Now, id))
+		b.MarkRecordLost(id)
 		return true
 	case !b.MayBeTriggered(id) && b.ring.GetWatch(id) == ring.WatchNone:
 	case b.deferredRefusals == nil:
@@ -29,7 +34,7 @@ func (b *Buffer) recordDeferredRefusals() {
 		if b.IsFull() {
 			return
 		}
-		b.handleRecord(id, b.ring.AddRefusal(b.clock.Now, id))
+		b.MarkRecordLost(id)
 		delete(b.deferredRefusals, id)
 	}
 	b.deferredRefusals = nil // A map keeps its largest capacity.

@@ -14,7 +14,8 @@ const (
 	tagHasInboundCall
 	tagHasHost
 	tagHasSpanID
-	tagAborted // With tagEnded.
+	tagAborted    // With tagEnded.
+	tagEndDropped // With tagEnded and tagAborted.
 )
 
 // MaxEventBytes bounds what AppendEvent appends.
@@ -43,10 +44,13 @@ type entry struct {
 type visitState uint8
 
 const (
-	visitOpen    visitState = iota
-	visitAborted            // Its end will not arrive, so its counts are unknown.
+	visitOpen       visitState = iota
+	visitAborted               // Its process is gone, so its counts are unknown.
+	visitEndDropped            // It has ended, but its counts are unknown.
 	visitEnded
 )
+
+func (state visitState) isEndLost() bool { return state == visitAborted || state == visitEndDropped }
 
 // AppendEvent appends the encoding of one event. The concatenation of encodings, in arrival order, is valid input
 // for Breadcrumbs.Merge.
@@ -65,6 +69,8 @@ func AppendEvent(dst []byte, event *model.Event) []byte {
 		e.state = visitEnded
 	case model.EventVisitAbort:
 		e.state = visitAborted
+	case model.EventVisitEndDropped:
+		e.state = visitEndDropped
 	default:
 	}
 	return e.appendTo(dst)
@@ -88,8 +94,11 @@ func (e *entry) appendTo(dst []byte) []byte {
 		dst[tagOffset] |= tagHasSpanID
 		dst = append(dst, e.spanID[:]...)
 	}
-	if e.state == visitAborted {
+	if e.state.isEndLost() {
 		dst[tagOffset] |= tagAborted
+	}
+	if e.state == visitEndDropped {
+		dst[tagOffset] |= tagEndDropped
 	}
 	if e.state != visitOpen {
 		dst[tagOffset] |= tagEnded
@@ -117,6 +126,9 @@ func (b *Breadcrumbs) appendEntry(reader *codec.Reader) *entry {
 	}
 	if tag&tagAborted != 0 {
 		e.state = visitAborted
+	}
+	if tag&tagEndDropped != 0 {
+		e.state = visitEndDropped
 	}
 	return e
 }
@@ -163,7 +175,7 @@ func (e *entry) applyUpdate(update *entry) {
 	if e.state == visitEnded && update.state != visitEnded {
 		return
 	}
-	if update.state != visitAborted { // An abort does not describe the visit.
+	if !update.state.isEndLost() { // Such an event does not describe the visit.
 		e.inboundCall, e.host, e.spanID, e.flags = update.inboundCall, update.host, update.spanID, update.flags
 		e.spanCount, e.callCount = update.spanCount, update.callCount
 	}
@@ -223,8 +235,11 @@ func (b *Breadcrumbs) FillReport(report *model.Report, exactSpanCount uint32, ma
 			report.Calls = append(report.Calls, model.Call{ID: model.CallID(e.id), Callee: e.host, SpanID: e.spanID, Flags: model.CallFlags(e.flags)})
 			continue
 		}
+		if e.state == visitEndDropped {
+			report.Flags |= model.ReportRecordsDropped
+		}
 		// An abort alone proves nothing: another process may have ended the visit, in a summary that is overwritten.
-		if hasStart := e.flags != 0 || e.inboundCall != 0; e.state == visitAborted && !hasStart {
+		if hasStart := e.flags != 0 || e.inboundCall != 0; e.state.isEndLost() && !hasStart {
 			continue
 		}
 		visit := model.Visit{CallID: e.inboundCall, Caller: e.host, ParentSpanID: e.spanID, Flags: model.VisitFlags(e.flags)}
@@ -234,7 +249,7 @@ func (b *Breadcrumbs) FillReport(report *model.Report, exactSpanCount uint32, ma
 			allVisitsCounted = false
 		case visitAborted: // At least the span that was open is lost.
 			report.Flags |= model.ReportSpansDropped | model.ReportRecordsDropped
-		case visitEnded:
+		case visitEndDropped, visitEnded:
 		}
 		missingSpanCount += int64(e.spanCount)
 		missingCallCount += int64(e.callCount)

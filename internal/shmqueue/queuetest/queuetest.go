@@ -34,9 +34,9 @@ type Records struct {
 	Spans        []Span
 	Events       []model.Event
 	Drops        []time.Duration
-	DroppedIDs   []model.TraceID
-	BacklogAge   time.Duration // Of the last drain.
-	MaxSpanCount int           // If it is not zero, the sink is full once it has that many spans.
+	DroppedIDs   []model.TraceID // Of MarkDropped and MarkRecordLost.
+	BacklogAge   time.Duration   // Of the last drain.
+	MaxSpanCount int             // If it is not zero, the sink is full once it has that many spans.
 }
 
 // IsFull implements shmqueue.Sink.
@@ -58,6 +58,9 @@ func (r *Records) AddEvent(event *model.Event) { r.Events = append(r.Events, *ev
 
 // MarkDropped implements shmqueue.Sink.
 func (r *Records) MarkDropped(id model.TraceID) { r.DroppedIDs = append(r.DroppedIDs, id) }
+
+// MarkRecordLost implements shmqueue.Sink.
+func (r *Records) MarkRecordLost(id model.TraceID) { r.MarkDropped(id) }
 
 // RecordDrop implements shmqueue.Sink.
 func (r *Records) RecordDrop(since time.Duration) { r.Drops = append(r.Drops, since) }
