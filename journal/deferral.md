@@ -31,3 +31,30 @@ grew until answers timed out.
 One machine cannot show what a grant costs when 4,000 agents each get its key, or whether 9 coordinators can commit and answer 60,000 triggers/s while
 they store a fraction of them. `fleet-brief.yaml` on 9 coordinators and 100 agent machines answers both. `fleet-ordinary.yaml` on 21 shows whether the
 coverage log keeps the other traces complete and answered while hosts fail, and what it costs with 84 shards.
+
+### The first run
+
+`fleet-ordinary.yaml`, seed 17, 60,000 triggers/s, 4,000 agents on 100 machines of 6 cores, 21 coordinators of 8, at `60d6936e`. One run. It is not valid, because
+1.9% of the spans were late: the median machine had 0.6 to 1 core stolen, and the worst 3.6.
+
+| `dependency_error` | Measured |
+|---|---|
+| Offered; refused; deferred | 3,628,080; 659,329; 988,171 |
+| Whole; with no gap; complete | 73.0%; 72.7%; 11.9%. Before the storm, 99.6% were complete. |
+| Pinned, p50; answered, p50 and p99 | 0.55 s; 1.9 and 6.3 s |
+| Stored per second in the peak, both names; time to drain | 41,913; 21.9 s |
+| Coordinator CPU per trace; bytes received | 1,587 µs, 11 times the limit of 140; 57 KB |
+| Median coordinator, cores: Retrace; kernel network stack; stolen; idle | 2.8; 1.2; 1.0; 2.8 |
+| Mean time of a store write; of a Raft write | 498 ms; 4.6 ms |
+
+One coordinator's profile has 46% in the event loops (13% writing revisions, half of that the search for gaps), 16% serving agents and HTTP, and 7% marking garbage.
+
+Three things bound it, and none is the coordinators' CPU.
+
+1. **The window.** 21 least windows of 4,096 traces, each held for the median 1.9 s, allow 45,000 traces/s, and 41,913 were stored. A window of 1 s of the peak
+   rate cannot grow while a trace holds its credit for longer than 1 s. This is an inference from those figures: no run had another window.
+2. **The hot hosts.** The sampled refusals came from them, and their machines had half their cores stolen. The report does not give the cause of a refusal. The pacer is the likely one.
+3. **Two hot hosts on the plug-in's queue dropped 8,400,000 records.** That became an interval for the whole host, so nearly every trace listed one of them.
+
+It also gave wrong answers, and all but the 210 traces that finished after the scenario's end concerned those two hosts: 8,001 confirmed losses with every span stored, 10 traces that
+omitted a host, 1 that was `complete` without a span, and 1 undetected gap.

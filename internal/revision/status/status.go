@@ -10,7 +10,8 @@
 // Invariants:
 //   - A pending trace is judged by the log as it was before the trace became pending. A later watermark may have passed a report that
 //     no revision holds yet.
-//   - A settled status changes only with a new trigger or revision, or when a host returns.
+//   - A settled status changes only with a new trigger or revision, when a host returns, or when a host with model.RoleIdleExporter
+//     fails within its export wait of the period.
 //   - A trace is incomplete exactly if it lists a missing host.
 package status
 
