@@ -41,6 +41,9 @@ func (e *Engine) writeRevision(t *trace, members memberState, isWhole bool) {
 		e.startLoad(t, Load{WithData: true, NeedsReadIndex: true})
 		return
 	}
+	if isWhole && t.evidence.IsRunning() && e.shouldHoldGap(t) { // An open visit is a gap, and the search for others decodes every span.
+		return
+	}
 	gaps := e.listGaps(t, hasStatus, isWhole)
 	if isWhole && len(gaps) > 0 && e.shouldHoldGap(t) {
 		return
