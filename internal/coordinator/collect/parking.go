@@ -35,6 +35,17 @@ func (e *Engine) parkTrace(t *trace) {
 	e.reviewParked(t)
 }
 
+// unparkTrace precedes the next trigger or report of a trace. One that was parked only for an answer may lack its manifest.
+func (e *Engine) unparkTrace(t *trace) {
+	switch {
+	case t.state != stateParked:
+	case t.last.Manifest == nil:
+		e.setState(t, stateQueued)
+	default:
+		e.setState(t, stateOpen)
+	}
+}
+
 func (e *Engine) reviewParked(t *trace) {
 	e.answerStored(t, e.getStoredTime(t))
 	switch {

@@ -132,9 +132,7 @@ func (e *Engine) queueReport(t *trace, received receipt, kind entryKind, encoded
 // scheduleFold follows queueReport. A trace that waits for the feed, a load or a commit is reviewed after that.
 func (e *Engine) scheduleFold(t *trace, isUrgent bool) {
 	t.queue.isUrgent = t.queue.isUrgent || isUrgent || e.fetcher.isMemoryLow()
-	if t.state == stateParked {
-		e.setState(t, stateOpen)
-	}
+	e.unparkTrace(t)
 	switch {
 	case t.state != stateOpen && t.state != stateQueued:
 	case t.queue.isUrgent:

@@ -42,7 +42,7 @@ type trace struct {
 
 	id        model.TraceID
 	timerTick int64 // Zero if no timer is set.
-	// last is the latest revision, without its data. Its manifest is nil if there is none, or if the trace will not be parked.
+	// last is the latest revision, without its data. Its manifest is nil if there is none, or if no further report is expected.
 	last      model.Revision
 	structure *evidence.Structure // Of last, or nil.
 

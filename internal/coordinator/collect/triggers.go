@@ -68,9 +68,7 @@ func (e *Engine) addSubmission(t *trace, added *submission) {
 	}
 	setCounted(&t.isCredited, t.isCredited || added.Name != "", &e.stats.CreditedTraces)
 	e.setLogState(t, logPending)
-	if t.state == stateParked {
-		e.setState(t, stateOpen)
-	}
+	e.unparkTrace(t)
 	added.trace, t.submissions = t, append(t.submissions, added)
 	t.triggerIndex, t.fedAt, t.writeAt = added.index, added.fedAt, never
 	e.unfed, e.unwritten = append(e.unfed, added), append(e.unwritten, added)
