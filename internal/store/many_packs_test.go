@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -58,12 +59,21 @@ func TestManyPacksAreMaintainedIncrementallyAndRefilled(t *testing.T) {
 	refilled := cluster.replicas[2]
 	leader.pause.Lock() // With both peers silent, the refill cannot start.
 	cluster.replicas[1].pause.Lock()
+	resumePeers := sync.OnceFunc(func() {
+		for _, source := range cluster.replicas[:2] {
+			source.answerDelay.Store(int64(100 * time.Millisecond))
+			source.pause.Unlock()
+		}
+	})
+	t.Cleanup(resumePeers)
 	refilled.restartEmpty()
-	require.ErrorContains(t, refilled.node.CheckReady(nil), "in 599 of 599 packs")
-	for _, source := range cluster.replicas[:2] {
-		source.answerDelay.Store(int64(100 * time.Millisecond))
-		source.pause.Unlock()
-	}
+	testutil.WaitForSuccess(t, func() error { // A count from the replay of the log is cached for up to 2 s.
+		if progress := fmt.Sprint(refilled.node.CheckReady(nil)); !strings.Contains(progress, "in 599 of 599 packs") {
+			return fmt.Errorf("expected 599 missing packs, actual %s", progress)
+		}
+		return nil
+	})
+	resumePeers()
 	testutil.WaitUntil(t, "the replica refuses reads", func() bool {
 		return strings.Contains(fmt.Sprint(refilled.shard.CheckReadable()), "is fetching packs")
 	})

@@ -79,7 +79,8 @@ func startStorageLoad(t *testing.T, provider *sdk.Provider) *storageLoad {
 	t.Cleanup(load.stop)
 	for range 3 {
 		workers.Go(func() {
-			for wait.Sleep(ctx, 40*time.Millisecond) {
+			// The interval grows with the count, because tests read all traces and files: on a slow machine they would never catch up.
+			for wait.Sleep(ctx, 40*time.Millisecond*time.Duration(1+len(load.listAccepted())/200)) {
 				if trace := recordCodedTrace(ctx, provider); provider.Trigger(trace.ctx, "load") == nil {
 					load.mutex.Lock()
 					load.accepted = append(load.accepted, trace)

@@ -24,6 +24,11 @@ var (
 
 const maxFailureCount = 10
 
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // The schedules allocate much and keep little.
+	m.Run()
+}
+
 // TestSimulation runs the engine under seeded schedules of requests and faults.
 func TestSimulation(t *testing.T) { checkSchedules(t) }
 
@@ -45,7 +50,7 @@ func TestSimulationWithSharedKey(t *testing.T) {
 }
 
 func checkSchedules(t *testing.T, options ...func(*randomSchedule)) {
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	t.Parallel()
 	outcomes := make(map[string]int)
 	failureCount := 0
 	for offset := range *scheduleCount {
