@@ -176,11 +176,12 @@ func (a *Agent) openBuffer() (err error) {
 	options := buffer.Options{
 		Directory: a.config.BufferDirectory, SizeBytes: a.config.BufferBytes, Compression: a.config.Compression,
 		SpillDirectory: filepath.Join(a.config.DataDirectory, "spill"), SpillBytes: a.config.SpillBytes, Logger: a.logger,
-		PrepareToCopy: a.budget.PrepareToCopy,
-		CanRedact:     func() bool { return p.hasClusterSettings && a.settings.redactionErr == nil },
-		GetInputLag:   func() time.Duration { return time.Duration(p.inputLag.Load()) },
-		KeepsSpans:    func() bool { return p.redactor.KeepsSpans() },
-		Redact:        func(source *otlp.Source, span []byte) (*otlp.Source, []byte) { return p.redactor.Redact(source, span) },
+		PrepareToCopy:    a.budget.PrepareToCopy,
+		CanRedact:        func() bool { return p.hasClusterSettings && a.settings.redactionErr == nil },
+		GetInputLag:      func() time.Duration { return time.Duration(p.inputLag.Load()) },
+		GetRedactionHash: func() uint64 { return p.redactionHash },
+		KeepsSpans:       func() bool { return p.redactor.KeepsSpans() },
+		Redact:           func(source *otlp.Source, span []byte) (*otlp.Source, []byte) { return p.redactor.Redact(source, span) },
 	}
 	if a.predecessor == nil {
 		// An agent that is still starting has the buffer's lock, but no takeover socket yet.

@@ -53,6 +53,7 @@ type pipeline struct {
 	watermarks          watermarkTable
 	silences            buffer.Silences
 	redactor            *redaction.Redactor
+	redactionHash       uint64 // Of the configuration of redactor.
 	hasClusterSettings  bool
 	services            []string
 	serviceSet          map[string]bool

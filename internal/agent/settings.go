@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/settings"
@@ -137,6 +139,7 @@ func (a *Agent) setRedactionLocked(config redaction.Config) error {
 	redactor, err := redaction.New(config)
 	if err == nil {
 		a.pipeline.redactor = redactor
+		a.pipeline.redactionHash = xxhash.Sum64String(fmt.Sprintf("%#v", config)) | 1
 	}
 	return err
 }

@@ -43,6 +43,8 @@ type Options struct {
 	Redact pin.RedactFunc
 	// KeepsSpans, if not nil, reports whether Redact now returns every span unchanged.
 	KeepsSpans func() bool
+	// GetRedactionHash, if not nil, returns a nonzero value that changes with the results of Redact, also across restarts.
+	GetRedactionHash func() uint64
 	// CanRedact, if not nil, suspends all copying of spans into pins while it returns false.
 	CanRedact func() bool
 	// PrepareToCopy, if not nil, is called before a pin copies that many bytes to the heap.

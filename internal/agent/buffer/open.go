@@ -190,7 +190,7 @@ func (b *Buffer) assembleParts() {
 		Ring: b.ring, Arena: b.arena, Clock: &b.clock, Roots: roots, LastPinID: &b.header.lastPinID, Redact: b.options.Redact,
 		PrepareToCopy: b.options.PrepareToCopy, Stalls: &b.header.stalls, Arrivals: arrivals, Input: b,
 		OverflowRoot: &b.header.overflowRoot, NeedsRingScan: &b.header.needsRingScan, Logger: b.options.Logger, CanRedact: b.options.CanRedact,
-		KeepsSpans: b.options.KeepsSpans, ExtraRoots: extraRoots,
+		KeepsSpans: b.options.KeepsSpans, GetRedactionHash: b.options.GetRedactionHash, ExtraRoots: extraRoots,
 	})
 }
 

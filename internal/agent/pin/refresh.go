@@ -62,6 +62,7 @@ func (t *Table) refreshPin(index uint32) {
 	if pinned.hasAny(slotFirm) && index != 0 {
 		t.makeFirm(index) // The commit that made the pin firm may have failed.
 	}
+	t.updateRedaction(index)
 	if t.addOmittedTerms(); !pinned.hasAny(slotStale) {
 		return
 	}

@@ -20,16 +20,28 @@ func (t *Table) ForEachSpan(id model.TraceID, visit func(source *otlp.Source, sp
 }
 
 func (t *Table) forEachCurrentSpan(visit func(source *otlp.Source, span []byte)) {
+	t.forEachBlockSpan(t.current.blocks, visit) // The report of the data handles a damaged block.
+}
+
+// forEachBlockSpan skips a damaged block, and then returns false.
+func (t *Table) forEachBlockSpan(blocks []storedBlock, visit func(source *otlp.Source, span []byte)) (isIntact bool) {
 	var (
 		decoder block.Decoder
 		encoded []byte
 	)
-	for _, stored := range t.current.blocks {
+	isIntact = true
+	for _, stored := range blocks {
 		t.PrepareToCopy(int(stored.sizeBytes))
-		encoded, _ = t.appendBlock(encoded[:0], stored) // The report of the data handles a damaged block.
-		_ = decoder.ForEachSpan(encoded, func(source *otlp.Source, span []byte) error {
+		var isValid bool
+		if encoded, isValid = t.appendBlock(encoded[:0], stored); !isValid {
+			isIntact = false
+			continue
+		}
+		err := decoder.ForEachSpan(encoded, func(source *otlp.Source, span []byte) error {
 			visit(source, span)
 			return nil
 		})
+		isIntact = isIntact && err == nil
 	}
+	return isIntact
 }

@@ -51,7 +51,9 @@ type state struct {
 	terms       model.Terms
 	hints       []model.HostKey
 	spanHashes  []uint64 // Of the latest OTLP spans, to recognize a resent batch.
-	isWaiting   bool     // It is stored as a last byte, which earlier releases lack.
+	isWaiting   bool     // It is stored with redactionHash at the end, which earlier releases lack.
+	// redactionHash is the Options.GetRedactionHash under which the blocks were written. It is zero unless the pin is or was just waiting.
+	redactionHash uint64
 
 	termHashes      map[uint64]struct{} // Of the first hashedTermBytes of terms. It is not stored, and nil for a short list.
 	hashedTermBytes int
@@ -61,7 +63,7 @@ func (s *state) reset() {
 	s.stateHeader, s.termHashes = stateHeader{}, nil
 	s.blocks, s.terms, s.hints, s.spanHashes = s.blocks[:0], s.terms[:0], s.hints[:0], s.spanHashes[:0]
 	s.breadcrumbs.Reset()
-	s.isWaiting = false
+	s.isWaiting, s.redactionHash = false, 0
 }
 
 func (s *state) appendTo(dst []byte) []byte {
@@ -73,8 +75,8 @@ func (s *state) appendTo(dst []byte) []byte {
 	lengthOffset := len(dst)
 	dst = s.breadcrumbs.AppendTo(append(dst, 0, 0, 0, 0))
 	binary.LittleEndian.PutUint32(dst[lengthOffset:], uint32(len(dst)-lengthOffset-4))
-	if s.isWaiting {
-		dst = codec.AppendBool(dst, true)
+	if s.isWaiting || s.redactionHash != 0 {
+		dst = binary.LittleEndian.AppendUint64(codec.AppendBool(dst, s.isWaiting), s.redactionHash)
 	}
 	return dst
 }
@@ -90,7 +92,9 @@ func (s *state) decode(encoded []byte) error {
 	s.terms = append(s.terms[:0], reader.ReadBytes()...)
 	s.hints, s.spanHashes = readWords(s.hints[:0], &reader), readWords(s.spanHashes[:0], &reader)
 	s.breadcrumbs.Load(reader.ReadRaw(int(reader.ReadFixed32())))
-	s.isWaiting = reader.HasMore() && reader.ReadBool()
+	if s.isWaiting, s.redactionHash = false, 0; reader.HasMore() {
+		s.isWaiting, s.redactionHash = reader.ReadBool(), reader.ReadFixed64()
+	}
 	return reader.Finish()
 }
 

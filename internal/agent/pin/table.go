@@ -74,6 +74,8 @@ type Options struct {
 	Redact        RedactFunc // May be nil.
 	// KeepsSpans, if not nil, reports whether Redact now returns every span unchanged.
 	KeepsSpans func() bool
+	// GetRedactionHash, if not nil, returns a nonzero value that changes with the results of Redact, also across restarts.
+	GetRedactionHash func() uint64
 	// CanRedact, if not nil, suspends all copying of spans into pins while it returns false.
 	CanRedact func() bool
 	// PrepareToCopy is called before a span or a block of that size is copied to the heap.

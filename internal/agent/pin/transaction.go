@@ -237,6 +237,13 @@ func (x *transaction) copySpan(span *ring.Span) {
 	if x.willBeDiscarded() {
 		return
 	}
+	if interval, isValid := x.encodeSpan(span); isValid {
+		x.recordActivity(x.estimateStartTime(span, interval))
+	}
+}
+
+// encodeSpan redacts a span, and adds it and its terms. isValid is false if it cannot be parsed.
+func (x *transaction) encodeSpan(span *ring.Span) (interval otlp.Interval, isValid bool) {
 	x.prepareToCopy(len(span.Data))
 	source, data := &span.Source, span.Data
 	if x.redact != nil {
@@ -250,13 +257,14 @@ func (x *transaction) copySpan(span *ring.Span) {
 		outline.SetFields(&fields)
 		x.extractor.describeOutline(&x.state, span, source, &outline)
 		x.extractor.describeAttributes(&x.state, span, data, &fields)
-		x.recordActivity(x.estimateStartTime(span, outline.Interval))
+		interval, isValid = outline.Interval, true
 	}
 	x.spanBytes += uint32(len(data))
 	// Each block repeats its source, which must not become most of the stream.
 	if x.encoder.AddSpan(source, data); x.encoder.Len() >= max(targetBlockBytes, 2*(len(source.Resource)+len(source.Scope))) {
 		x.flushBlock()
 	}
+	return interval, isValid
 }
 
 func (x *transaction) exceedsSizeLimit(addedBytes int) bool {

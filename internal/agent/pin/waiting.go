@@ -1,6 +1,7 @@
 package pin
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
@@ -47,6 +48,7 @@ func (t *Table) PinWaiting(id model.TraceID) bool {
 	}
 	t.startWaiting(index, maxWaitDuration)
 	t.current.isWaiting = true
+	t.current.redactionHash = cmp.Or(t.current.redactionHash, t.getRedactionHash())
 	t.current.modified = true
 	t.spillBlocks(arena.Cold)
 	if !t.refreshAndCommit(index) || !t.getSlot(index).hasAny(slotWaiting) {
