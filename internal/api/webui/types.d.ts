@@ -81,7 +81,7 @@ interface CoordinatorStatus {
   name: string; address: string; zone?: string; reachable: boolean; ready: boolean; reason?: string; version: string; settings_revision: number;
   started_at?: string;
 }
-interface ShardStatus { shard: number; leader: string; term: number; replicas: string[]; pending_count: number; load: number; storage_full: boolean }
+interface ShardStatus { shard: number; leader: string; term: number; replicas: string[]; pending_count: number; deferred_count: number; load: number; storage_full: boolean }
 interface AgentStatus {
   host: string;
   services: string[];
