@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/examples/payments/stack"
 )
 
 // The own tracer takes the spans that no other processor uses. With a stock exporter, sampled spans stay with the SDK.
@@ -26,7 +28,11 @@ func TestOwnTracerGivesTheSpansOfTheSDK(t *testing.T) {
 				{Span: "many", Attributes: map[string]string{"a": "", "b": "", "c": "", "d": "", "e": "", "f": "", "g": "", "h": ""}},
 			} {
 				start.Op, start.Kind = "start", kindConsumer
-				require.Equal(t, expectedOwnTracer, driver.runCommand(t, start)["own_tracer"], start.Span)
+				expectedForSpan := expectedOwnTracer
+				if start.Span == "invalid" && l.language == stack.Node { // The versions of that SDK count invalid attributes differently.
+					expectedForSpan = "false"
+				}
+				require.Equal(t, expectedForSpan, driver.runCommand(t, start)["own_tracer"], start.Span)
 				if start.Span == "links" {
 					driver.runCommand(t, command{Op: "add_links", Span: start.Span, Links: []command{{Parent: "root"}}})
 				}

@@ -41,6 +41,20 @@ function hasDefaultBehavior(tracer) {
   return !hasMetrics && tracer._idGenerator?.constructor.name === 'RandomIdGenerator' && tracer._spanLimits?.attributeValueLengthLimit === Infinity;
 }
 
+/** @param {unknown} value */
+function isPrimitive(value) {
+  return typeof value === 'string' || typeof value === 'number' || typeof value === 'boolean';
+}
+
+/**
+ * Reports whether an SDK may reject an attribute. SDK 3 counts that as a drop in startSpan, but not in setAttribute.
+ * @param {[string, unknown]} entry
+ */
+function mayBeInvalid([key, value]) {
+  if (value === undefined) return false;
+  return key === '' || !(isPrimitive(value) || (Array.isArray(value) && value.every(isPrimitive)));
+}
+
 /**
  * Returns the number of `attributes`, or Infinity unless the SDK would keep each as it is.
  * @param {Attributes} attributes
@@ -48,8 +62,7 @@ function hasDefaultBehavior(tracer) {
 function countPlainAttributes(attributes) {
   let count = 0;
   for (const key in attributes) {
-    const value = attributes[key];
-    if (key === '' || (typeof value !== 'string' && typeof value !== 'number' && typeof value !== 'boolean')) return Infinity;
+    if (key === '' || !isPrimitive(attributes[key])) return Infinity;
     count++;
   }
   return count;
@@ -94,13 +107,14 @@ function installTracer(provider, sampler, stockProcessors, processor) {
       if (parentSpan && parent && !isCounted(parentSpan) && !isSpanContextValid(parent)) parent = undefined;
       const traceFlags = decisions[parent ? (parent.isRemote ? 2 : 0) + (parent.traceFlags & TraceFlags.SAMPLED) : ROOT_INDEX];
       if (traceFlags === undefined) return startSdkSpan(name, options, context);
+      const attributes = { ...options.attributes };
+      const count = countPlainAttributes(attributes);
+      if (count === Infinity && Object.entries(attributes).some(mayBeInvalid)) return startSdkSpan(name, options, context);
 
       const traceState = parent?.traceState?.unset(TRACE_STATE_KEY);
       const spanContext = { traceId: parent?.traceId ?? generateId(32), spanId: generateId(), traceFlags, traceState };
       const { kind = 0, startTime } = options;
       const span = new SpanClass({ resource: tracer._resource, scope, context, spanContext, name, kind, parentSpanContext: parent, startTime, spanProcessor, spanLimits });
-      const attributes = { ...options.attributes };
-      const count = countPlainAttributes(attributes);
       if (count <= spanLimits.attributeCountLimit && count < Infinity) {
         span.attributes = attributes;
         span._attributesCount = count;
