@@ -2,6 +2,8 @@ package plugins
 
 import (
 	"encoding/binary"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -72,23 +74,34 @@ func (a *queueAgent) listQueues() []string {
 	})
 }
 
-// lineReader copies the lines that the agent has read from a subqueue that does not wrap. The agent itself keeps only their meaning.
+// lineReader copies the lines that the agent has read from rings that do not wrap. The agent itself keeps only their meaning.
 type lineReader struct {
-	file     *os.File
-	position uint64
+	file      *os.File
+	positions [queuetest.LaneIndex + 1]uint64
 }
 
-func (r *lineReader) readLines(t testing.TB) (lines []string) {
-	const tailOffset, subqueueOffset, frameHeaderBytes, recordHeaderBytes = 192, 24576, 12, 4
-	var tail [8]byte
-	_, err := r.file.ReadAt(tail[:], tailOffset)
-	assert.NoError(t, err)
-	frames := make([]byte, binary.LittleEndian.Uint64(tail[:])-r.position)
-	_, err = r.file.ReadAt(frames, int64(subqueueOffset+r.position))
+// readLines reads the lane first, as the agent does. A plug-in writes a start there while it has a backlog.
+func (r *lineReader) readLines(t testing.TB) []string {
+	const subqueueSizeOffset, subqueueOffset = 12, 24576
+	var header [subqueueOffset]byte
+	if _, err := r.file.ReadAt(header[:], 0); errors.Is(err, io.EOF) { // The agent is still creating the file.
+		return nil
+	} else if !assert.NoError(t, err) {
+		return nil
+	}
+	laneOffset := subqueueOffset + uint64(binary.LittleEndian.Uint32(header[subqueueSizeOffset:]))
+	return append(r.readRing(t, header[:], queuetest.LaneIndex, laneOffset), r.readRing(t, header[:], 0, subqueueOffset)...)
+}
+
+func (r *lineReader) readRing(t testing.TB, header []byte, ringIndex int, dataOffset uint64) (lines []string) {
+	const firstTailOffset, cursorBytes, frameHeaderBytes, recordHeaderBytes = 192, 128, 12, 4
+	position, tail := r.positions[ringIndex], binary.LittleEndian.Uint64(header[firstTailOffset+cursorBytes*ringIndex:])
+	frames := make([]byte, tail-position)
+	_, err := r.file.ReadAt(frames, int64(dataOffset+position))
 	if !assert.NoError(t, err) {
 		return nil
 	}
-	for r.position += uint64(len(frames)); len(frames) > 0; {
+	for r.positions[ringIndex] = tail; len(frames) > 0; {
 		end := frameHeaderBytes + binary.LittleEndian.Uint32(frames[4:])
 		if record := frames[frameHeaderBytes:end]; record[3] == queuetest.KindLine {
 			lines = append(lines, string(record[recordHeaderBytes:]))
@@ -126,6 +139,18 @@ func (a *mockAgent) addQueue(t testing.TB) *mockAgent {
 		}
 	}
 	return a
+}
+
+func TestMockQueueExportsTheLinesOfBothRings(t *testing.T) {
+	t.Parallel()
+	const visitFields = inboundTraceID + " " + inboundSpanID + " root 2"
+	const startLine, endLine = "S " + visitFields, "E " + visitFields + " 0 0"
+	agent := startMockAgent(t).addQueue(t)
+	client := queuetest.ConnectNamed(t, agent.queue.Options.SocketPath)
+	require.True(t, client.WriteFrame(queuetest.LaneIndex, queuetest.EncodeRecord(queuetest.KindLine, []byte(startLine))))
+	require.True(t, client.WriteFrame(0, queuetest.EncodeRecord(queuetest.KindLine, []byte(endLine))))
+	require.Equal(t, []string{startLine, endLine}, agent.takeRecords(t, 0).records)
+	require.Empty(t, agent.takeRecords(t, 0).records)
 }
 
 func decodeQueuedSpan(t testing.TB, span queuetest.Span) (ptrace.ResourceSpans, ptrace.ScopeSpans, ptrace.Span) {
