@@ -3,11 +3,14 @@ package shmqueue_test
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
@@ -89,6 +92,47 @@ func TestDropBeyondTheLaneIsLossOfAllTraces(t *testing.T) {
 	agent := startSmallAgent(t)
 	startProducer(t, agent, 0).writeVisits(255)
 	require.Len(t, agent.Drain().Drops, 1)
+}
+
+func TestLossOfAllTracesCoversRequestsThatTheServiceHandledLate(t *testing.T) {
+	const serviceDelay = 2500 * time.Millisecond
+	agent := queuetest.NewAgent(t, "host").Start()
+	client := queuetest.ConnectNamed(t, agent.Options.SocketPath)
+	client.WriteWord(queuetest.LossSinceOffset, uint32(time.Now().UnixMilli()))
+	client.WriteWord(queuetest.LossCountOffset, 1)
+	require.Greater(t, slices.Max(agent.Drain().Drops), serviceDelay)
+
+	agent = startSmallAgent(t)
+	startProducer(t, agent, 0).writeVisits(255)
+	require.Greater(t, slices.Max(agent.Drain().Drops), serviceDelay)
+}
+
+// slowSink calls afterSpan as a service that writes during a pass.
+type slowSink struct {
+	queuetest.Records
+	afterSpan func()
+}
+
+func (sink *slowSink) AddSpan(source *otlp.Source, id model.TraceID, span []byte) {
+	sink.Records.AddSpan(source, id, span)
+	sink.afterSpan()
+}
+
+func TestLaneIsReadDuringALongPass(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host").Start()
+	client := queuetest.ConnectNamed(t, agent.Options.SocketPath)
+	spanCount := 0
+	for client.WriteFrame(0, encodeSpan(make([]byte, 200))) {
+		spanCount++
+	}
+	const laneSizeOffset = 16
+	require.Greater(t, spanCount*len(encodeStart(1)), int(client.ReadUint32(laneSizeOffset)))
+	sink := &slowSink{afterSpan: func() {
+		require.True(t, client.WriteFrame(queuetest.LaneIndex, encodeStart(1)), "the lane is full")
+	}}
+	agent.DrainTo(sink)
+	require.Len(t, sink.Spans, spanCount)
+	require.Len(t, append(sink.Events, agent.Drain().Events...), spanCount)
 }
 
 func TestBacklogBeyondTheLaneIsReportedUntilEveryStartHasArrived(t *testing.T) {

@@ -14,6 +14,7 @@
 //   - tail <= head <= tail + capacity in each subqueue. Only the server writes tail.
 //   - head advances only over whole records, so a crash publishes no partial record. In a named queue the server advances it.
 //   - A pass fixes the extent of the lane last and reads it first, so a start precedes the other records of its visit.
+//     It also reads later records of the lane between the chunks of a subqueue.
 //   - The server advances tail before it delivers a span. A crash of the agent loses at most that span, which the counts of
 //     its visit reveal. A repeated span could hide a dropped one in those counts. Any other record is delivered first.
 //   - The server copies bytes out of the mapping before it validates them, and recovers from a memory fault.

@@ -19,7 +19,12 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
-const chunkBytes = 2 * maxPayloadBytes
+const (
+	chunkBytes = 2 * maxPayloadBytes
+	// maxServiceDelay is how long before a client's first unattributed drop its loss starts. A queue overflows on a starved machine,
+	// whose service is late too, so it drops visits of requests that have ended on all other hosts. See journal/bug-queue-overflow.md.
+	maxServiceDelay = 3 * time.Second
+)
 
 var (
 	errMemoryFault = errors.New("memory fault: the queue file was truncated")
@@ -199,13 +204,28 @@ func (d *drainer) drainSubqueue(q *queueReader, index int, sink Sink) error {
 			return errSinkFull
 		}
 		if err := d.drainChunk(q, index, subqueue.passHead, sink); err != nil {
-			return fmt.Errorf("subqueue %d: %w", index, err)
+			return err
 		}
-		if q.isNamed {
-			subqueue.tailWord.store(uint32(subqueue.position))
+		if index < q.subqueueCount && q.laneBytes > 0 && !sink.IsFull() {
+			if err := d.drainLaneChunk(q, sink); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// drainLaneChunk reads one chunk beyond the lane's part of the pass, which is finished. A pass over a full queue can outlast
+// the lane. With one chunk for each of a subqueue, a pass at most doubles.
+func (d *drainer) drainLaneChunk(q *queueReader, sink Sink) error {
+	lane := &q.subqueues[q.subqueueCount]
+	head, err := q.readHead(q.subqueueCount)
+	if err != nil || head == lane.position {
+		return err
+	}
+	err = d.drainChunk(q, q.subqueueCount, head, sink)
+	lane.passHead = lane.position
+	return err
 }
 
 // enterQueue reports the queue's loss and backlog, and sets the extent of the pass.
@@ -223,17 +243,24 @@ func (d *drainer) enterQueue(q *queueReader, sink Sink) (err error) {
 		sink.RecordDrop(backlogAge)
 	}
 	for index := range q.subqueues {
-		subqueue := &q.subqueues[index]
-		head := subqueue.head.Load()
-		if head-subqueue.position > uint64(len(subqueue.data)) {
-			return fmt.Errorf("subqueue %d has head=%d, tail=%d and capacity=%d", index, head, subqueue.position, len(subqueue.data))
+		if q.subqueues[index].passHead, err = q.readHead(index); err != nil {
+			return err
 		}
-		if q.isNamed {
-			head = subqueue.publishFrames(q.id, head, subqueue.position)
-		}
-		subqueue.passHead = head
 	}
 	return nil
+}
+
+// readHead returns the end of the published records of a subqueue or the lane.
+func (q *queueReader) readHead(index int) (uint64, error) {
+	subqueue := &q.subqueues[index]
+	head := subqueue.head.Load()
+	if head-subqueue.position > uint64(len(subqueue.data)) {
+		return 0, fmt.Errorf("subqueue %d has head=%d, tail=%d and capacity=%d", index, head, subqueue.position, len(subqueue.data))
+	}
+	if q.isNamed {
+		head = subqueue.publishFrames(q.id, head, subqueue.position)
+	}
+	return head, nil
 }
 
 // readDescriptorHeader reports the loss that the client of a descriptor queue has marked, and returns the age of its backlog.
@@ -247,7 +274,7 @@ func (q *queueReader) readDescriptorHeader(sink Sink) (backlogAge time.Duration)
 		if q.header.backlogSubqueueCount.Load() > 0 {
 			q.header.lossSinceUnixNano.CompareAndSwap(0, time.Now().UnixNano())
 		}
-		sink.RecordDrop(getAge(since))
+		sink.RecordDrop(getAge(since) + maxServiceDelay)
 	}
 	if q.header.backlogSubqueueCount.Load() == 0 {
 		return 0
@@ -268,7 +295,7 @@ func (d *drainer) drainChunk(q *queueReader, subqueueIndex int, head uint64, sin
 	chunk := d.chunk[:min(head-subqueue.position, chunkBytes)]
 	subqueue.copyOut(chunk, subqueue.position)
 	if chunk = d.scanChunk(chunk, q.getMaxSourceChangeCount()); len(chunk) == 0 {
-		return fmt.Errorf("record at position=%d exceeds head=%d or the size limit", subqueue.position, head)
+		return fmt.Errorf("record of subqueue %d at position=%d exceeds head=%d or the size limit", subqueueIndex, subqueue.position, head)
 	}
 	defer sink.Flush() // Also after a memory fault, because the next chunk overwrites the spans.
 	if inspector, ok := sink.(SpanInspector); ok {
@@ -295,6 +322,9 @@ func (d *drainer) drainChunk(q *queueReader, subqueueIndex int, head uint64, sin
 			subqueue.storeTail()
 		}
 		chunk = chunk[recordBytes:]
+	}
+	if q.isNamed {
+		subqueue.tailWord.store(uint32(subqueue.position))
 	}
 	return nil
 }

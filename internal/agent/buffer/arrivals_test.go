@@ -55,6 +55,18 @@ func TestArrivalsBeyondTheArenaAndTheSpillFileAreALoss(t *testing.T) {
 	require.Len(t, f.GetCoverage().Losses, 2)
 }
 
+func TestLossOfAnArrivalCoversItsTimeInTheQueue(t *testing.T) {
+	const inputLag = 5 * time.Second
+	f := newFixture(t, func(o *Options) {
+		o.SpillBytes = 0
+		o.GetInputLag = func() time.Duration { return inputLag }
+	})
+	f.addArrivals(getMaxArrivalCount(f.options.SizeBytes) + getArenaBudget(f.options.SizeBytes)/len(model.TraceID{}))
+	losses := f.GetCoverage().Losses
+	require.Len(t, losses, 2)
+	require.GreaterOrEqual(t, losses[1].StartAge, inputLag)
+}
+
 func TestLateSpansOutlastTheRingDuringAnOutage(t *testing.T) {
 	f, expected := newFixture(t), map[model.TraceID][][]byte{}
 	for number := range uint64(600) {

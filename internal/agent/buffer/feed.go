@@ -428,6 +428,6 @@ func (b *Buffer) IsDeferred(id model.TraceID) bool { return b.feed.keyCache.IsDe
 // watchNewTrace follows the first record of a summary.
 func (b *Buffer) watchNewTrace(id model.TraceID) {
 	if b.MayBeTriggered(id) && !b.pins.AddArrival(id) {
-		b.RecordLoss(b.getInputDelay(), false)
+		b.RecordLoss(b.getInputDelay()+b.options.GetInputLag(), false)
 	}
 }
