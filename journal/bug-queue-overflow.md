@@ -11,7 +11,7 @@ The checker found four kinds of wrong answer.
 | `gap: none` with an absent span | 1 | Inferred from the workload: the host had two visits, one of them a second delivery. A span of a visit whose start and end were dropped cancels an absent span of the other in the host's counts. | None, except that the lane overflows less often. See below. |
 | An unlisted host | 11 | Inferred: all at the start of an overflow. In each sample the host lacks a delivery that another one hides. The late service wrote and dropped it after the request's period. | The loss starts 3 s before the first drop. |
 
-**The unlisted host.** With 12 hosts and a slowed hot agent, it appeared only after the hot service was delayed by 700 ms: in 2 of 6 runs before these
+**The unlisted host.** With 12 hosts and a slowed hot agent, it appeared only after the hot service was delayed by 700 ms: in 2 of 5 runs before these
 changes, and in none of 5 after them. Four of those five had no loss of all traces, so the runs do not isolate the effect of the 3 s.
 The coverage log does not move a loss before what the host had already proved, so the 3 s help only as far as the host's proof lagged. In the large run a hidden
 backlog should have held it back by over a second. Withdrawing earlier proofs was rejected: every loss would revoke `complete` statuses that have been exported. A visit
