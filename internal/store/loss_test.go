@@ -42,6 +42,9 @@ func TestUnmountedDisksLoseNothing(t *testing.T) {
 	require.NoError(t, os.Rename(returning.directory+".unmounted", returning.directory))
 	returning.start()
 	cluster.waitForEqualPackFiles()
+	for _, replica := range cluster.replicas { // An attempt to index that began during the outage may still fail a read.
+		testutil.WaitForSuccess(t, replica.shard.CheckReadable)
+	}
 	cluster.requireStored(revisions)
 }
 
