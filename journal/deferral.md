@@ -58,3 +58,27 @@ Three things bound it, and none is the coordinators' CPU.
 
 It also gave wrong answers, and all but the 210 traces that finished after the scenario's end concerned those two hosts: 8,001 confirmed losses with every span stored, 10 traces that
 omitted a host, 1 that was `complete` without a span, and 1 undetected gap.
+
+## The window and the hosts' lag
+
+Three alternating runs of `production.yaml` at 120,000/s for 15 s with no faults, on a 32-core machine that ran nothing else but had stolen time:
+
+| | Goodput per second | Stored per second in the peak | Coordinator µs per trace |
+|---|---|---|---|
+| `f4a6daf` | 22,602 (invalid), 88,899, 83,092 | Not reported | 241, 98, 105 |
+| `ec384fb4` | 69,612, 120,007, 106,999 | 33,460, 120,407, 57,231 | 88, 82, 65 |
+
+The second run of the new core was sustained and all complete. The other two had 203,535 and 1 violations, whose kinds were not recorded. Their drain of 14 s was shorter than
+the backlog and the wait for a gap, so they were probably `unfinished`: a harder run with a drain of 65 s had none.
+
+So the new core had two states. Once hosts lagged, a trace held its credit for over a second, the window could not grow, and nearly all triggers were deferred. That costs the hosts
+more than a collection, so they lagged further, while the coordinators were idle. The window now grows with the lag, to four times at 0.5 s. One run each, the first pair beside other tests:
+
+| Run | Window | Refused | Stored per second in the peak | Coordinator cores |
+|---|---|---|---|---|
+| `production.yaml`, 130,000/s on 28 cores | Fixed | 934,695 of 2,112,171 | 15,811 | 3.3 |
+| | Grows | 15,662 | 100,111 | 8.9 |
+| `burst.yaml` with 32 hosts and no faults, 8,000/s, three coordinators on one core | Fixed | 0 of 96,251 | 2,820 | 1 |
+| | Grows | 316 | 2,184 | 1 |
+
+It costs a starved coordinator 23%, because its own delay looks like lag. The first gain is larger, so it stays. Not tried: no growth while the node's goroutines wait for a processor.

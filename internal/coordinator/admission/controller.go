@@ -26,6 +26,9 @@ const (
 	minWindowTraces     = 4096
 	minWindowBytes      = 64 << 20
 	minWindowProcessors = 8
+	// A trace also holds its credit while its hosts lag, and deferring it would add to their work. So the window grows with the lag, up to a
+	// limit, because a coordinator that is short of CPU makes its hosts seem to lag.
+	lagGrowthPerSecond, maxLagGrowth = 6, 4
 	// minDrainShare of the least window per second is the drain rate that a shard expects while it stores nothing.
 	minDrainShare = 0.25
 	// backlogShare is the part of the window that deferred traces may fill.
@@ -176,8 +179,9 @@ func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 	c.backlog, c.updatedAt = backlog, now
 	share := float64(min(cmp.Or(backlog.ProcessorCount, minWindowProcessors), minWindowProcessors)) / minWindowProcessors / float64(backlog.LeaderCount)
 	peakPerSecond := c.storedRate.getPeakPerSecond(now)
-	c.windowTraces = max(share*minWindowTraces, peakPerSecond*windowDuration.Seconds())
-	c.windowBytes = max(share*minWindowBytes, c.byteRate.getPeakPerSecond(now)*windowDuration.Seconds())
+	growth := min(1+lagGrowthPerSecond*backlog.HostLag.Seconds(), maxLagGrowth)
+	c.windowTraces = growth * max(share*minWindowTraces, peakPerSecond*windowDuration.Seconds())
+	c.windowBytes = growth * max(share*minWindowBytes, c.byteRate.getPeakPerSecond(now)*windowDuration.Seconds())
 	c.drainPerSecond = max(share*minWindowTraces*minDrainShare, peakPerSecond)
 	c.pacer.setDelay(now, backlog.HostLag, now < c.refusingUntil)
 	c.updateGrants(now)
