@@ -82,3 +82,26 @@ more than a collection, so they lagged further, while the coordinators were idle
 | | Grows | 316 | 2,184 | 1 |
 
 It costs a starved coordinator 23%, because its own delay looks like lag. The first gain is larger, so it stays. Not tried: no growth while the node's goroutines wait for a processor.
+
+## The second run at full size
+
+The same scenario, seed and sizes at `d70327dd`, with `drain_s: 60`. It has the growing window and the [queue's fixes](bug-queue-overflow.md). It is valid and has no violation.
+The machines were other ones, with faster cores (715 against 500 MB/s of SHA-512) and half the stolen time, so the two runs isolate no change.
+
+| `dependency_error` | First run | Second run |
+|---|---|---|
+| Refused; deferred, of 3,628,080 | 659,329; 988,171 | 64,490; 733,001 |
+| Whole with no gap; complete | 72.7%; 11.9% | 98.2%; 81.0% |
+| Complete, of the unaffected that were triggered before 40 s; before 50 s | | 99.99%; 97.7% |
+| Pinned, p50 and p99 | 0.55 s; over 1% lost | 0.33 and 1.9 s |
+| Answered, p50 and p99 | 1.9 and 6.3 s | 1.6 and 6.1 s |
+| Stored per second in the peak, both names; time to drain | 41,913; 21.9 s | 52,833; 13.8 s |
+| Coordinator CPU per trace; bytes received | 1,587 µs; 57 KB | 1,093 µs; 56 KB |
+| Median coordinator, cores: Retrace; kernel network stack; stolen; idle | 2.8; 1.2; 1.0; 2.8 | 2.6; 1.3; 0.5; 3.4 |
+| Mean time of a store write | 498 ms | 132 ms |
+
+Nearly all that is not whole was refused. The host that crashed at 62 s is listed by 646,498 traces, of which 646,197 are whole. A coordinator's restart at 30 s
+left 99.99% of the next 5 s complete.
+
+The coordinators are still 40% idle while they defer a fifth of the storm, and an answer takes 1.25 s longer than the pins. Where that time goes is not measured. CPU per trace is 7.8 times the limit.
+One coordinator's profile has 42% in the event loops (16% writing revisions), 19% serving agents and HTTP, 6% writing segments and 5% marking garbage. Neither the report nor the logs give the cause of a refusal.
