@@ -164,6 +164,7 @@ func (l *eventLoop) runDueTasks() {
 			l.inbox.wake.Notify()
 		}
 		l.removeAnswered()
+		l.observeFeed()
 		l.reportBacklog()
 		if record := l.tracker.TakeRecord(l.now); record != nil {
 			l.options.proposer.queueCommand(&shard.Command{FleetRecord: record}, nil)
@@ -185,6 +186,7 @@ func (l *eventLoop) applySettings() {
 
 func (l *eventLoop) addTriggers(index uint64, batch *triggerBatch) {
 	l.intake.removeBatch(batch)
+	l.options.Metrics.stages.observe(stageTriggerCommit, time.Since(time.UnixMicro(batch.submissions[0].Trigger.AcceptedAtUnixMicro)))
 	for i := range batch.submissions {
 		switch added := &batch.submissions[i]; added.Deferral {
 		case shard.NotDeferred:
@@ -204,6 +206,10 @@ func (l *eventLoop) finishSegment(committed *openSegment) {
 	defer l.segments.recycle(committed)
 	l.options.Metrics.storedBytes.Add(float64(committed.byteCount))
 	l.storedBytes += committed.byteCount
+	if len(committed.traceIDs) > 0 {
+		l.options.Metrics.stages.observe(stageSegmentOpen, committed.submittedAt.Sub(committed.openedAt))
+		l.options.Metrics.stages.observe(stageSegmentCommit, time.Since(committed.submittedAt))
+	}
 	for ids := range slices.Chunk(committed.traceIDs, collect.PrefetchCount) {
 		l.engine.PrefetchTraces(ids)
 		l.engine.HandleCommitted(l.now, ids...)

@@ -32,6 +32,7 @@ var countedOutcomes = []model.Outcome{model.OutcomeAccepted, model.OutcomeOverlo
 type Metrics struct {
 	Unresolved unresolved.Counter
 
+	stages   stageTimes
 	triggers *prometheus.Desc
 	byName   sync.Map // Trigger name to *outcomeCounts.
 	// nameCount is the size of byName.
@@ -57,6 +58,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"shard"})
 	}
 	metrics := &Metrics{
+		stages:           newStageTimes(factory),
 		triggers:         prometheus.NewDesc("triggers_total", "Admission decisions.", []string{"name", "outcome"}, nil),
 		reopened:         newCounter("reopened_traces_total", "Revisions that follow an earlier one of their trace."),
 		unstoredAnswers:  newCounter("unstored_answers_total", "Accepted triggers that were answered before their spans were stored."),

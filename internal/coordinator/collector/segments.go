@@ -33,6 +33,8 @@ type openSegment struct {
 	byteCount int64
 	traceIDs  []model.TraceID
 	proposed  chan struct{}
+	// openedAt is the time of its first revision.
+	openedAt, submittedAt time.Time
 }
 
 // segmentWriter packs revisions into segments, makes them durable concurrently and proposes them in order. Each command
@@ -66,7 +68,14 @@ func newSegmentWriter(options *Options, inbox *inbox, goroutines *sync.WaitGroup
 func (w *segmentWriter) countBytes() int64 { return w.submittedBytes + int64(w.current.builder.Size()) }
 
 func (w *segmentWriter) addRevision(ctx context.Context, revision *model.Revision) {
+	const samplingInterval = 64
 	id := revision.Header.TraceID
+	if len(w.current.traceIDs) == 0 {
+		w.current.openedAt = time.Now()
+	}
+	if revision.Header.Revision == 1 && id[len(id)-1]%samplingInterval == 0 {
+		w.options.Metrics.stages.observe(stageFirstRevision, time.Since(time.UnixMicro(revision.Header.AcceptedAtUnixMicro)))
+	}
 	w.current.builder.Add(revision)
 	w.current.traceIDs = append(w.current.traceIDs, id)
 	if w.current.builder.Size() >= maxSegmentBytes {
@@ -93,7 +102,7 @@ func (w *segmentWriter) submitSegment(ctx context.Context, commit collect.Commit
 	}
 	submitted, sequence := w.current, w.sequence
 	proposed := make(chan struct{})
-	submitted.byteCount, submitted.proposed = int64(submitted.builder.Size()), proposed
+	submitted.byteCount, submitted.proposed, submitted.submittedAt = int64(submitted.builder.Size()), proposed, time.Now()
 	mayWrite, mayPropose := w.getProposedSignal(maxConcurrentWrites), w.getProposedSignal(1)
 	w.current, w.submitted = w.unused.Get().(*openSegment), append(w.submitted, submitted)
 	w.submittedBytes += submitted.byteCount

@@ -68,7 +68,7 @@ func (m *machine) buildRunOptions() runner.Options {
 			fmt.Sprintf("%s,coordinator=%s,%g,%g", occurrence.Action, occurrence.Target, occurrence.AtS, occurrence.AtS+occurrence.DurationS))
 	}
 	if m.isLeader() {
-		options.ProfileDirectory = filepath.Join(m.OutputDirectory, "agent-profiles")
+		options.ProfileDirectory = filepath.Join(m.OutputDirectory, agentDirectory)
 		options.ProfilesOnlyAgents = true
 	}
 	options.OnReady = func() { m.setStage("waiting for the agents of other machines", true) }
@@ -82,6 +82,7 @@ func (m *machine) watchAgents(ctx context.Context, cluster *localcluster.Cluster
 	if m.isLeader() {
 		running.Go(func() { m.directCoordinators(ctx, runClock) })
 	}
+	running.Go(func() { m.record.addFile(fileTimeline, m.recordTimeline(ctx, runClock, cluster.Agents[0].HTTPURL)) })
 	m.record.Samples = m.counters.sampleRun(ctx, runClock, m.scenario, cluster.Agents)
 	running.Wait()
 }

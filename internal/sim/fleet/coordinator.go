@@ -54,8 +54,11 @@ func (m *machine) runCoordinator(ctx context.Context) error {
 	var running sync.WaitGroup
 	running.Go(func() { m.record.Samples = m.counters.sampleRun(ctx, runClock, m.scenario, []*localcluster.Node{node}) })
 	running.Go(func() { m.profileCoordinator(ctx, runClock) })
+	var timeline []byte
+	running.Go(func() { timeline = m.recordTimeline(ctx, runClock, node.APIURL) })
 	faultErr := m.injectOwnFaults(ctx, node, runClock)
 	running.Wait()
+	m.record.addFile(fileTimeline, timeline)
 	if _, err := m.exchange.ReadValue(ctx, valueChecked, 0); err != nil {
 		return fmt.Errorf("wait for the end of the check: %w", err)
 	}
@@ -171,7 +174,7 @@ func (m *machine) profileCoordinator(ctx context.Context, runClock *clock.Clock)
 	for _, file := range []struct{ name, path string }{
 		{fileMetricsBefore, "/metrics"}, {"pprof", fmt.Sprintf("/debug/pprof/profile?seconds=%d", lengthS)}, {fileMetricsAfter, "/metrics"},
 	} {
-		content, err := m.downloadFile(ctx, file.path)
+		content, err := m.downloadFile(ctx, m.getAPIURL(m.Index)+file.path)
 		if err != nil {
 			m.logger.Warn("the coordinator has no profile", "error", err) // A fault may have stopped it.
 			return
@@ -180,10 +183,10 @@ func (m *machine) profileCoordinator(ctx context.Context, runClock *clock.Clock)
 	}
 }
 
-func (m *machine) downloadFile(ctx context.Context, path string) ([]byte, error) {
+func (m *machine) downloadFile(ctx context.Context, url string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, downloadTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.getAPIURL(m.Index)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +199,7 @@ func (m *machine) downloadFile(ctx context.Context, path string) ([]byte, error)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: status %d", path, response.StatusCode)
+		return nil, fmt.Errorf("GET %s: status %d", url, response.StatusCode)
 	}
 	return io.ReadAll(response.Body)
 }

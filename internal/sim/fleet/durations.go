@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/common/model"
 )
 
-// Duration is the growth of a histogram of seconds, over all its labels.
+// Duration is the growth of a histogram of seconds, over all its labels except stage.
 type Duration struct {
 	Count   float64 `json:"count"`
 	Seconds float64 `json:"seconds"`
@@ -34,12 +34,15 @@ func parseDurations(metrics []byte) map[string]Duration {
 		if !strings.HasPrefix(name, "retrace_") || !strings.HasSuffix(name, "_seconds") {
 			continue
 		}
-		var total Duration
 		for _, metric := range family.GetMetric() {
-			total.Count += float64(metric.GetHistogram().GetSampleCount())
-			total.Seconds += metric.GetHistogram().GetSampleSum()
+			key, histogram := name, metric.GetHistogram()
+			for _, label := range metric.GetLabel() {
+				if label.GetName() == "stage" {
+					key += " " + label.GetValue()
+				}
+			}
+			durations[key] = Duration{Count: durations[key].Count + float64(histogram.GetSampleCount()), Seconds: durations[key].Seconds + histogram.GetSampleSum()}
 		}
-		durations[name] = total
 	}
 	return durations
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strconv"
 
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 )
@@ -17,6 +18,7 @@ const (
 	reportFile           = "report.json"
 	recordsFile          = "machines.json"
 	coordinatorDirectory = "coordinators"
+	agentDirectory       = "agent-profiles"
 	fileMetricsBefore    = "metrics-before.txt"
 	fileMetricsAfter     = "metrics-after.txt"
 )
@@ -59,9 +61,10 @@ func (m *machine) writeRecord(ctx context.Context, failure error) error {
 
 // saveResults writes the report and the records of all machines. A machine that failed or is lost makes the run invalid.
 func (m *machine) saveResults(ctx context.Context, result *report.Result) (*report.Report, error) {
-	directory := filepath.Join(m.OutputDirectory, coordinatorDirectory)
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return nil, err
+	for _, directory := range []string{coordinatorDirectory, agentDirectory} {
+		if err := os.MkdirAll(filepath.Join(m.OutputDirectory, directory), 0o755); err != nil {
+			return nil, err
+		}
 	}
 	var records []Record
 	lostIndexes, err := m.exchange.ReadValues(ctx, valueRecord, func(_ int, encoded []byte) (err error) {
@@ -69,8 +72,12 @@ func (m *machine) saveResults(ctx context.Context, result *report.Result) (*repo
 		if err := json.Unmarshal(encoded, &record); err != nil {
 			return err
 		}
+		prefix := filepath.Join(m.OutputDirectory, coordinatorDirectory, getCoordinatorName(record.Index))
+		if record.Index >= m.Run.CoordinatorCount {
+			prefix = filepath.Join(m.OutputDirectory, agentDirectory, m.HostPrefix+strconv.Itoa(record.Index))
+		}
 		for suffix, content := range record.Files {
-			err = errors.Join(err, os.WriteFile(filepath.Join(directory, getCoordinatorName(record.Index)+"."+filepath.Base(suffix)), content, 0o644))
+			err = errors.Join(err, os.WriteFile(prefix+"."+filepath.Base(suffix), content, 0o644))
 		}
 		if record.Error != "" {
 			result.Errors = append(result.Errors, fmt.Sprintf("machine %d: %s", record.Index, record.Error))
