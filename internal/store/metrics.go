@@ -13,6 +13,7 @@ type metrics struct {
 	stripeBytes, repeatedStripes, degradedReads              prometheus.Counter
 	// These sum the time of the phases of a write.
 	encodeSeconds, stripeSeconds, orderSeconds, packSeconds prometheus.Counter
+	pieceTransferSeconds, pieceSyncSeconds                  prometheus.Observer
 	listedFragments                                         prometheus.Counter
 	writableNodes                                           prometheus.Gauge
 	// These have the label "shard".
@@ -31,13 +32,20 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	phaseSeconds := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: prefix + "write_phase_seconds_total", Help: "Time of segment writes: to encode, to write the fragments, to wait for earlier segments, and to write the pack.",
 	}, []string{"phase"})
+	writeBuckets := prometheus.ExponentialBuckets(0.0005, 2, 15)
+	pieceSeconds := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: prefix + "received_piece_seconds", Help: "Time to receive a piece of a fragment from a leader, and to sync it.", Buckets: writeBuckets,
+	}, []string{"phase"})
 	return &metrics{
+		pieceTransferSeconds: pieceSeconds.WithLabelValues("transfer"),
+		pieceSyncSeconds:     pieceSeconds.WithLabelValues("sync"),
+
 		encodeSeconds: phaseSeconds.WithLabelValues("encode"),
 		stripeSeconds: phaseSeconds.WithLabelValues("fragments"),
 		orderSeconds:  phaseSeconds.WithLabelValues("order"),
 		packSeconds:   phaseSeconds.WithLabelValues("pack"),
 		writeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: prefix + "write_seconds", Help: "Time to make a segment durable.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15),
+			Name: prefix + "write_seconds", Help: "Time to make a segment durable.", Buckets: writeBuckets,
 		}),
 		writableNodes:   factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "writable_nodes", Help: "Coordinators to which this node sends fragments: not down, slow or full."}),
 		writtenBytes:    newCounter("written_bytes_total", "Bytes that this node made durable as a leader, without redundancy."),

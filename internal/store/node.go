@@ -147,7 +147,7 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 		FullBlobBytes: min(defaultPackBytes, node.config.getMaxBlobBytes()),
 		Disk: &fragment.Disk{
 			Directory: directory, ScrubReader: node.scrubReader, HasSpace: node.disk.HasSpace, Logger: node.logger, CorruptBytes: node.metrics.corruptBytes,
-			ReserveSpace: node.disk.ReserveFile,
+			ReserveSpace: node.disk.ReserveFile, TransferSeconds: node.metrics.pieceTransferSeconds, SyncSeconds: node.metrics.pieceSyncSeconds,
 		},
 	})
 	pollHolders := func() error {

@@ -47,6 +47,8 @@ type Disk struct {
 	ReserveSpace func(byteCount int64) (release func(), err error)
 	Logger       *slog.Logger
 	CorruptBytes prometheus.Counter
+	// For each piece from a leader, TransferSeconds gets the time from its first byte to its last, and SyncSeconds the time to store it.
+	TransferSeconds, SyncSeconds prometheus.Observer
 
 	openFiles   durable.FileCache[Key]
 	damageCount atomic.Uint64

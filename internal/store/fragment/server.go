@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
@@ -49,7 +50,10 @@ func (d *Disk) receivePiece(stream net.Conn, rejectionLog *rate.Sometimes) error
 	if err != nil {
 		return err
 	}
+	transferTimer := prometheus.NewTimer(d.TransferSeconds)
 	return peer.ReceiveMessage(stream, encodedHeader[:], header.Extent.Length(), func(piece []byte) bool {
+		transferTimer.ObserveDuration()
+		defer prometheus.NewTimer(d.SyncSeconds).ObserveDuration()
 		if err = checksum.ErrCorrupt; header.hasValidBody(piece) {
 			err = d.writePiece(&header, piece)
 		}
