@@ -40,3 +40,19 @@ shared machine at load 90:
 | Exact, 300 hosts | 571 µs | 1.9 µs | 379 |
 | Inferred, 6 of 128 hosts | 27 µs | 4.5 µs | 43 |
 | Inferred, 6 of 4,000 hosts, including all replies | 36 µs | 6.1 µs | 43 |
+
+## The search for gaps in a mixed fleet
+
+With a stock SDK on a fifth of the hosts, nearly every first revision has a gap. It was searched up to three times, with more decoded parts each
+time, and again after the hold for late records. `ExpectsGap` now compares two counts first, so such a trace is decoded once and searched once.
+
+| | Before | After |
+|---|---|---|
+| `BenchmarkRevisions`, 20 counted hosts (two alternating runs) | 10.8, 10.2 µs | 9.8, 9.6 µs |
+| The same with 4 stock hosts and three revisions, with no hold | 39.1, 49.7 µs | 37.9, 43.8 µs |
+| Package `evidence` in a coordinator's profile: `fleet-ordinary.yaml` with 30 hosts at 650 triggers/s, one run each | 11.2% | 8.8% |
+| Of that, the search without the decoding | 2.6% | 1.2% |
+
+What remains is flat. Decoding is 3%, and happens once per span. The rest grows with the revisions, of which that run had 3.3 per trace, because
+stock spans arrive over 5 s and a late span is stored within 2 s. To keep counted parts encoded for the later revisions was not built: a stock span
+whose parent is still in another exporter needs them decoded anyway.

@@ -41,7 +41,7 @@ func (e *Engine) writeRevision(t *trace, members memberState, isWhole bool) {
 		e.startLoad(t, Load{WithData: true, NeedsReadIndex: true})
 		return
 	}
-	if isWhole && t.evidence.IsRunning() && e.shouldHoldGap(t) { // An open visit is a gap, and the search for others decodes every span.
+	if isWhole && t.previous.number == 0 && e.scanner.ExpectsGap(&t.evidence) && e.shouldHoldGap(t) { // The search for gaps would be repeated.
 		return
 	}
 	gaps := e.listGaps(t, hasStatus, isWhole)

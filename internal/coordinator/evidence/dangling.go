@@ -43,7 +43,8 @@ func (s *Scanner) FindGaps(t *Trace) []Gap {
 	if t.isClosed() {
 		return nil
 	}
-	if s.searchWithout(t, func(part *Part) bool { return part.Flags == 0 && !part.mayNameAbsentSpan && !t.IsRunning() }) {
+	expectsGap := s.ExpectsGap(t)
+	if s.searchWithout(t, func(part *Part) bool { return part.isSkipped && !expectsGap }) {
 		return s.search.gaps
 	}
 	for _, gap := range s.search.gaps { // The spans beside a dangling record usually resolve it.
@@ -53,6 +54,40 @@ func (s *Scanner) FindGaps(t *Trace) []Gap {
 		s.searchWithout(t, func(*Part) bool { return false })
 	}
 	return s.search.gaps
+}
+
+// ExpectsGap estimates whether FindGaps would find a gap, without a search. It decodes the parts that FindGaps cannot skip, and has the
+// same precondition. A wrong estimate costs only time.
+func (s *Scanner) ExpectsGap(t *Trace) bool {
+	if t.IsRunning() || t.isClosed() {
+		return t.IsRunning()
+	}
+	s.scanChunks(t, func(part *Part) bool { return part.Flags == 0 && !part.mayNameAbsentSpan })
+	if !t.hasSurplusCalls() {
+		return false
+	}
+	for index := range t.graph.edges { // The caller's span says whether the destination is external.
+		if edge := &t.graph.edges[index]; edge.isUnmatched && edge.Recorded {
+			if callerIndex := t.FindPart(edge.Caller); callerIndex >= 0 {
+				t.Parts[callerIndex].isSkipped = false
+			}
+		}
+	}
+	s.scanChunks(t, func(part *Part) bool { return part.isSkipped })
+	return t.hasSurplusCalls()
+}
+
+// hasSurplusCalls reports whether the unmatched calls outnumber the decoded spans that could resolve one.
+func (t *Trace) hasSurplusCalls() bool {
+	surplusCount := t.graph.unmatchedCount
+	for index := 0; surplusCount > 0 && index < len(t.structure.links); index++ {
+		link := &t.structure.links[index]
+		isUnlinkedEntry := link.flags&(linkEntry|linkHasCallID) == linkEntry && t.Parts[link.partIndex].Flags&manifest.HostUncounted != 0
+		if isUnlinkedEntry || link.flags&(linkExempt|linkMayBeUnsent) != 0 {
+			surplusCount--
+		}
+	}
+	return surplusCount > 0
 }
 
 // searchWithout sets s.search.gaps, and reports whether the spans of the skipped parts cannot change them.
@@ -105,6 +140,7 @@ func (s *gapSearch) countRequestMarkers() {
 func (s *gapSearch) indexLinks() {
 	t, duplicateCount := s.trace, 0
 	s.links, s.linkIndex = t.structure.links, s.linkIndex.reuseMemory()
+	s.linkIndex.reserveSlots(len(s.links) + len(t.graph.edges))
 	for index := range t.Parts {
 		if !t.Parts[index].isSkipped {
 			duplicateCount += int(t.Parts[index].SpanCount)

@@ -79,6 +79,9 @@ func (t *Trace) HasLoss() bool {
 // ListMissing describes the reported losses and the gaps that those do not explain.
 func (t *Trace) ListMissing(gaps []Gap) []manifest.Missing {
 	var list missingList
+	if len(gaps) > 0 {
+		list.missing = make([]manifest.Missing, 0, min(len(gaps), maxSpansPerEntry))
+	}
 	for index := range t.Parts {
 		list.addLosses(&t.Parts[index])
 	}

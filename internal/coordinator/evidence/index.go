@@ -1,5 +1,7 @@
 package evidence
 
+import "math/bits"
+
 // keyIndex is a list of keys with a hash table. Unlike a map, it is cleared in constant time.
 type keyIndex struct {
 	keys []uint64
@@ -26,13 +28,18 @@ func (k *keyIndex) findKey(key uint64) int {
 	return int(*k.findSlot(key)) - 1
 }
 
+// reserveSlots rebuilds the hash table, so that keyCount keys fill at most a quarter of it.
+func (k *keyIndex) reserveSlots(keyCount int) {
+	k.slots = append(k.slots[:0], make([]int32, max(4<<bits.Len(uint(keyCount)), minSlotCount))...)
+	for index := len(k.keys); index > 0; index-- {
+		*k.findSlot(k.keys[index-1]) = int32(index)
+	}
+}
+
 // appendKey appends key even if it is listed, and returns its first index.
 func (k *keyIndex) appendKey(key uint64) int {
 	if 2*len(k.keys) >= len(k.slots) {
-		k.slots = append(k.slots[:0], make([]int32, max(4*len(k.slots), minSlotCount))...)
-		for index := len(k.keys); index > 0; index-- {
-			*k.findSlot(k.keys[index-1]) = int32(index)
-		}
+		k.reserveSlots(len(k.keys))
 	}
 	slot := k.findSlot(key)
 	if k.keys = append(k.keys, key); *slot == 0 {
