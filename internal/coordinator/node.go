@@ -95,6 +95,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	peerMux.HandleFunc(wire.LinkPath, node.hub.ServeGateway)
 	network.RegisterMetrics(registry)
 	node.registerFleetMetrics(promauto.With(registry))
+	registry.MustRegister(node.hub.GetMetrics())
 	node.registerQueryMetrics(promauto.With(registry))
 
 	mux := http.NewServeMux()

@@ -125,6 +125,9 @@ func (m *Merger) Settle(now time.Duration, send func(*model.GatewayAck)) time.Du
 	return m.settled.next.sentAt + ackTimeout - now
 }
 
+// GetSettledTime returns when the latest settled batch was closed.
+func (m *Merger) GetSettledTime() time.Duration { return m.settled.sentAt }
+
 func (m *Merger) sendAcks(previous *batch, send func(*model.GatewayAck)) {
 	ack := &m.ack
 	ack.Watermark = model.Watermark{WatchAge: model.UnlimitedAge}

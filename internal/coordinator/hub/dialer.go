@@ -50,7 +50,7 @@ func (h *Hub) runDialer(ctx context.Context, peer wire.Coordinator) {
 }
 
 func (h *Hub) serveLink(ctx context.Context, socket net.Conn, path *health.Path) error {
-	l := &link{hub: h, path: path, conn: h.newLinkConn(socket, pacing.PhaseToLeaders), agents: map[wire.ChannelID]*wire.Conn{}}
+	l := &link{hub: h, path: path, conn: h.newLinkConn(socket, pacing.PhaseToLeaders, &h.metrics.leaders), agents: map[wire.ChannelID]*wire.Conn{}}
 	defer context.AfterFunc(ctx, l.conn.Abort)()
 	h.mutex.Lock()
 	h.lastLinkID++

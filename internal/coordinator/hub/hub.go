@@ -27,6 +27,7 @@ type Hub struct {
 	dial    wire.Dialer
 	clock   *pacing.Clock
 	logger  *slog.Logger
+	metrics *metrics
 	relay   *relay
 
 	ctx        context.Context
@@ -62,7 +63,8 @@ type Hub struct {
 // New returns a Hub that refuses connections until SetRouting is called.
 func New(handler Handler, dial wire.Dialer, clock *pacing.Clock, logger *slog.Logger) *Hub {
 	hub := &Hub{
-		handler: handler, dial: dial, clock: clock, logger: logger, linksChanged: wait.NewSignal(), healthChanged: wait.NewSignal(),
+		handler: handler, dial: dial, clock: clock, logger: logger, metrics: newMetrics(),
+		linksChanged: wait.NewSignal(), healthChanged: wait.NewSignal(),
 		hosts: map[model.HostKey]*Host{}, streams: map[*stream]bool{}, gateways: map[*stream]bool{},
 		dialers: map[wire.Coordinator]context.CancelFunc{}, links: map[wire.ChannelID]*link{},
 	}

@@ -50,8 +50,8 @@ type tunnel struct {
 }
 
 // newLinkConn returns either end of a link, which writes at phase.
-func (h *Hub) newLinkConn(socket net.Conn, phase pacing.Phase) *wire.Conn {
-	return wire.NewConn(socket, wire.ConnOptions{Clock: h.clock, Phase: phase, MaxQueuedBytes: maxLinkQueueBytes})
+func (h *Hub) newLinkConn(socket net.Conn, phase pacing.Phase, traffic *wire.Traffic) *wire.Conn {
+	return wire.NewConn(socket, wire.ConnOptions{Clock: h.clock, Phase: phase, MaxQueuedBytes: maxLinkQueueBytes, Traffic: traffic})
 }
 
 // openTunnel opens a session for an agent. handshake starts with its hello.

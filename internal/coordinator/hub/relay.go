@@ -134,7 +134,8 @@ func (r *relay) handleAck(agent *agentStream, ack *model.BatchAck) {
 }
 
 func (r *relay) settleLocked() {
-	delay := r.merger.Settle(time.Since(r.epoch), func(ack *model.GatewayAck) {
+	now, previousSentAt := time.Since(r.epoch), r.merger.GetSettledTime()
+	delay := r.merger.Settle(now, func(ack *model.GatewayAck) {
 		message := wire.AppendGatewayAck(nil, ack)
 		if source := r.leaders[ack.Shard]; source != nil {
 			source.conn.Send(wire.Paced, message)
@@ -144,6 +145,9 @@ func (r *relay) settleLocked() {
 			r.hub.handler.HandleShardMessages(int(ack.Shard), []Message{{wire.Message{Type: messageType, Body: body}, &Session{}}})
 		}
 	})
+	if sentAt := r.merger.GetSettledTime(); sentAt != previousSentAt {
+		r.hub.metrics.settleSeconds.Observe((now - sentAt).Seconds())
+	}
 	if delay > 0 {
 		r.settleTimer.Reset(delay)
 	} else {

@@ -54,9 +54,9 @@ func (h *Hub) serveStream(writer http.ResponseWriter, request *http.Request, s *
 	}
 	s.hub, s.id, s.batch.byShard = h, h.lastStreamID.Add(1), make([][]Message, shardCount)
 	if s.isLink {
-		s.conn = h.newLinkConn(socket, pacing.PhaseToGateways)
+		s.conn = h.newLinkConn(socket, pacing.PhaseToGateways, &h.metrics.gateways)
 	} else {
-		s.conn = wire.NewConn(socket, wire.ConnOptions{Clock: h.clock, Phase: pacing.PhaseAfterFeed})
+		s.conn = wire.NewConn(socket, wire.ConnOptions{Clock: h.clock, Phase: pacing.PhaseAfterFeed, Traffic: &h.metrics.agents})
 	}
 	defer s.conn.Close()
 	defer reader.closeSessions()

@@ -35,6 +35,8 @@ type ConnOptions struct {
 	Phase pacing.Phase
 	// MaxQueuedBytes limits the messages that wait for a frame (MaxFrameBytes).
 	MaxQueuedBytes int
+	// Traffic counts the frames. It may be nil.
+	Traffic *Traffic
 }
 
 // Conn batches messages into frames. Any goroutine may send; one goroutine reads. A failed write or a full queue
@@ -214,6 +216,7 @@ func (c *Conn) writeFramesLocked() {
 		if _, err := c.socket.Write(frame.Bytes); err != nil {
 			c.Abort()
 		}
+		c.options.Traffic.countSentFrame(len(frame.Bytes))
 		frame.Release()
 		c.writing[index] = nil
 	}
@@ -251,6 +254,7 @@ func (c *Conn) ReadFrame(buffer []byte) ([]byte, error) {
 	if _, err := io.ReadFull(c.reader, buffer[:length]); err != nil {
 		return nil, fmt.Errorf("read frame of %d bytes: %w", length, err)
 	}
+	c.options.Traffic.countReceivedFrame(buffer[:length])
 	return buffer[:length], nil
 }
 
