@@ -26,7 +26,7 @@ type fakeFile struct {
 }
 
 func (f *fakeFile) ReadAt(dst []byte, offset int64) (int, error) {
-	if !f.IsCached(offset) {
+	if !f.isCached() {
 		time.Sleep(f.delay)
 	}
 	f.mutex.Lock()
@@ -47,7 +47,15 @@ func (f *fakeFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func (*fakeFile) Truncate(int64) error { return nil }
 
-func (f *fakeFile) IsCached(int64) bool {
+func (f *fakeFile) ReadCached(dst []byte, offset int64) (count int, mayWait bool) {
+	if !f.isCached() {
+		return 0, true
+	}
+	count, _ = f.ReadAt(dst, offset)
+	return count, false
+}
+
+func (f *fakeFile) isCached() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return !f.isEvicted

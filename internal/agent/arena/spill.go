@@ -10,8 +10,6 @@ import (
 
 const (
 	spillGrowthUnits = 4096
-	// A short read copies minReadBytes, which covers a typical extent with its header.
-	minReadBytes = 2048
 	// readAheadBytes is what a read in the background brings into the page cache.
 	readAheadBytes = 1 << 20
 	// A write to the page cache ends within fastOperationDuration.
@@ -26,8 +24,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	Truncate(sizeBytes int64) error
-	// IsCached reports whether a read at offset would not wait for the disk.
-	IsCached(offset int64) bool
+	// ReadCached reads a prefix of dst without a wait for the disk. mayWait says that a read of the rest may need one.
+	ReadCached(dst []byte, offset int64) (count int, mayWait bool)
 }
 
 // spillFile is a region in a file on disk. The file is never synced: the page cache outlives a crash of the agent,
@@ -45,8 +43,7 @@ type spillFile struct {
 	loaded    Reference // The string of the last read in the background.
 	writeErr  error     // Of the last attempt to write the closed batch.
 
-	head     [minReadBytes]byte // The file's bytes from the unit headUnit-1 on, unless headUnit is zero.
-	headUnit int
+	window readWindow
 }
 
 func (s *spillFile) startOperation(run func() error) {
@@ -71,6 +68,7 @@ func (s *spillFile) finishOperation(timeout time.Duration) bool {
 
 // applyResult relies on this: while the closed batch is not empty, the only operation is to write it.
 func (s *spillFile) applyResult(err error) {
+	s.window.reset()
 	if s.result, s.writeErr = nil, err; err == nil {
 		s.recordLastWrite()
 		s.getClosedBatch().reset()
@@ -117,20 +115,23 @@ func (s *spillFile) allocateExtent(maxCount int) (unit int, extent []byte) {
 	}
 	s.skipToFreeWord()
 	unit, count := s.allocateRun(min(maxCount, s.getOpenBatch().getFreeCount()))
-	s.headUnit = 0
 	return unit, s.getOpenBatch().appendExtent(unit, count)
 }
 
-// readHead returns the start of the extent at unit: all of it, or minReadBytes. A failed read gives zeros.
+// readHead returns at least the first unit of the extent at unit. A failed read gives zeros.
 func (s *spillFile) readHead(unit int) []byte {
+	if extent := s.findBuffered(unit); extent != nil {
+		return extent
+	}
+	return s.window.load(s.file, unit)
+}
+
+// findBuffered returns the bytes from the start of the extent at unit, or nil if only the file has it.
+func (s *spillFile) findBuffered(unit int) []byte {
 	if extent := s.findExtent(unit); extent != nil {
 		return extent
 	}
-	if s.headUnit != unit+1 {
-		s.readFile(s.head[:], unit*unitBytes)
-		s.headUnit = unit + 1
-	}
-	return s.head[:]
+	return s.window.findExtent(unit)
 }
 
 func (s *spillFile) readFile(dst []byte, offset int) {
@@ -159,8 +160,8 @@ func (a *Arena) WaitForFastDisk() bool {
 // PrepareRead reports whether a string can be read without waiting for the disk. Otherwise it loads the string in the
 // background, and the caller asks again later.
 func (a *Arena) PrepareRead(reference Reference) bool {
-	s, offset := &a.spill, int64(reference.getUnit())*unitBytes
-	if reference&spillBit == 0 || s.findExtent(reference.getUnit()) != nil || s.file.IsCached(offset) {
+	s, unit := &a.spill, reference.getUnit()
+	if reference&spillBit == 0 || s.findBuffered(unit) != nil || s.window.loadCached(s.file, unit) {
 		return true
 	}
 	if !s.finishOperation(0) {
@@ -171,7 +172,7 @@ func (a *Arena) PrepareRead(reference Reference) bool {
 	}
 	s.loaded = reference
 	s.startOperation(func() error {
-		_, _ = io.Copy(io.Discard, io.NewSectionReader(s.file, offset, readAheadBytes)) // The real read detects a failure.
+		_, _ = io.Copy(io.Discard, io.NewSectionReader(s.file, int64(getWindowOffset(unit)), readAheadBytes)) // The real read detects a failure.
 		return nil
 	})
 	return false

@@ -228,7 +228,13 @@ func (f *observedFile) ReadAt(dst []byte, offset int64) (int, error) {
 	return f.File.ReadAt(dst, offset)
 }
 
-func (f *observedFile) IsCached(int64) bool { return !f.isEvicted.Load() }
+func (f *observedFile) ReadCached(dst []byte, offset int64) (count int, mayWait bool) {
+	if f.isEvicted.Load() {
+		return 0, true
+	}
+	count, _ = f.ReadAt(dst, offset)
+	return count, false
+}
 
 func (f *fixture) observeSpillFile() *observedFile {
 	file := &observedFile{File: f.spillFile, loaded: make(chan struct{})}
@@ -249,6 +255,18 @@ func TestGrantDoesNotWaitForTheDisk(t *testing.T) {
 	close(file.loaded)
 	require.Equal(t, ids[300], f.requireOneReport(flushInterval).TraceID)
 	requireSpans(t, getDeferredSpans(ids[300]), f.pinTrace(ids[300]).Data)
+}
+
+func TestGrantReadsTheSpillFileOnceForEachPin(t *testing.T) {
+	f := newFixture(t)
+	file, ids := f.observeSpillFile(), f.deferVisits(1000)
+	f.arena.WaitForDisk(time.Minute)
+	for index := range ids {
+		id, readCount := ids[index*37%len(ids)], file.readCount.Load()
+		f.releaseReport(f.requireGrant(id, getDeferredSpans(id)), true)
+		require.LessOrEqual(t, file.readCount.Load()-readCount, int64(1))
+	}
+	require.Positive(t, file.readCount.Load())
 }
 
 func TestWaitingPinsAreWrittenInSequenceAndNotReadAgain(t *testing.T) {

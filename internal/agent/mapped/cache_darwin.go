@@ -1,4 +1,4 @@
 package mapped
 
-// IsCached is always true on macOS.
-func (*File) IsCached(int64) bool { return true }
+// ReadCached reads nothing on macOS, which cannot tell whether a read would wait.
+func (*File) ReadCached([]byte, int64) (count int, mayWait bool) { return 0, false }

@@ -6,8 +6,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// IsCached is false if the kernel says that a read at offset would wait for the disk.
-func (f *File) IsCached(offset int64) bool {
-	_, err := unix.Preadv2(int(f.Fd()), [][]byte{{0}}, offset, unix.RWF_NOWAIT)
-	return !errors.Is(err, unix.EAGAIN)
+// ReadCached reads the bytes from offset on that need no wait for the disk. mayWait is false if the file system cannot tell.
+func (f *File) ReadCached(dst []byte, offset int64) (count int, mayWait bool) {
+	count, err := unix.Preadv2(int(f.Fd()), [][]byte{dst}, offset, unix.RWF_NOWAIT)
+	if err != nil {
+		return 0, errors.Is(err, unix.EAGAIN)
+	}
+	return count, count > 0 && count < len(dst)
 }
