@@ -23,6 +23,9 @@ const (
 	// MaxFrameBytes limits a frame, and the queued messages of all priorities except Bulk.
 	MaxFrameBytes = 64 << 20
 
+	// A write that takes less than blockedWriteTime delays later messages less than a fetch of their data would.
+	blockedWriteTime = 2 * pacing.MaxTick
+
 	busyMessagesPerSecond = 500
 	frameHeaderBytes      = 4
 	readBufferBytes       = 16 << 10
@@ -57,12 +60,12 @@ type Conn struct {
 	// stops the clock of testing/synctest.
 	writeLock *semaphore.Weighted
 	writing   []*bufferpool.Buffer
-	isWriting atomic.Bool
 
 	queueMutex    sync.Mutex
 	control, bulk frameQueue
 	scheduled     Priority // The most urgent priority for which the writer is due to run, or Bulk if there is none.
 	pacer         pacing.Pacer
+	writingSince  time.Time // Zero unless a write is in progress.
 }
 
 // NewConn starts a writer goroutine, which Close stops.
@@ -138,12 +141,15 @@ func (c *Conn) GetQueuedBytes() int {
 	return c.control.byteCount + c.bulk.byteCount
 }
 
-// GetBlockedBytes is GetQueuedBytes during a write. It is zero while messages only wait for their phase.
+// GetBlockedBytes is GetQueuedBytes once a write has lasted for blockedWriteTime. It is zero while messages only wait for their
+// phase, or for a write of one tick's burst.
 func (c *Conn) GetBlockedBytes() int {
-	if !c.isWriting.Load() {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	if c.writingSince.IsZero() || time.Since(c.writingSince) < blockedWriteTime {
 		return 0
 	}
-	return c.GetQueuedBytes()
+	return c.control.byteCount + c.bulk.byteCount
 }
 
 func (c *Conn) enqueueLocked(channel ChannelID, priority Priority, messages []byte) bool {
@@ -210,8 +216,7 @@ func (c *Conn) runWriter() {
 // writeFramesLocked writes the control queue and the first bulk frame. The caller holds writeLock.
 func (c *Conn) writeFramesLocked() {
 	c.writing = c.takeFrames(c.writing[:0])
-	c.isWriting.Store(true)
-	defer c.isWriting.Store(false)
+	defer c.finishWrite()
 	for index, frame := range c.writing {
 		if _, err := c.socket.Write(frame.Bytes); err != nil {
 			c.Abort()
@@ -222,6 +227,12 @@ func (c *Conn) writeFramesLocked() {
 	}
 }
 
+func (c *Conn) finishWrite() {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	c.writingSince = time.Time{}
+}
+
 func (c *Conn) takeFrames(frames []*bufferpool.Buffer) []*bufferpool.Buffer {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
@@ -229,6 +240,7 @@ func (c *Conn) takeFrames(frames []*bufferpool.Buffer) []*bufferpool.Buffer {
 		c.timer.Stop()
 	}
 	c.scheduled = Bulk
+	c.writingSince = time.Now()
 	frames = c.bulk.takeFrames(c.control.takeFrames(frames, len(c.control.frames)), min(len(c.bulk.frames), 1))
 	if len(c.bulk.frames) > 0 {
 		c.scheduleLocked(Bulk)

@@ -199,6 +199,15 @@ func TestOnlyMessagesBehindAWriteAreBlocked(t *testing.T) {
 }
 
 // BenchmarkFillFrame queues the reports of one tick of a link.
+func TestMessagesBehindAShortWriteAreNotBlocked(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, _ *Conn) {
+		sender.Send(Immediate, []byte("first"))
+		time.Sleep(blockedWriteTime / 2)
+		sender.Send(Immediate, []byte("second"))
+		require.Zero(t, sender.GetBlockedBytes())
+	})
+}
+
 func BenchmarkFillFrame(b *testing.B) {
 	var queue frameQueue
 	var frames []*bufferpool.Buffer
