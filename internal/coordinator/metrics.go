@@ -14,6 +14,8 @@ func (n *Node) registerFleetMetrics(factory promauto.Factory) {
 		func() float64 { return float64(len(n.hub.ListResponsiveHosts())) })
 	addGauge("retrace_coordinator_links", "Other coordinators to which this node has a link.",
 		func() float64 { return float64(n.hub.CountLinks()) })
+	addGauge("retrace_coordinator_tick_seconds", "Time between this node's batches, which is zero while it is quiet.",
+		func() float64 { return n.clock.GetTick().Seconds() })
 	addGauge("retrace_coordinator_network_delay_seconds", "Median, over this node's links, of the round trip above its usual value.",
 		func() float64 { return n.hub.GetNetworkDelay().Seconds() })
 	addGauge("retrace_coordinator_network_slow", "1 while this node gives its work to others because its network is slow.", func() float64 {

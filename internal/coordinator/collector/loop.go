@@ -18,6 +18,8 @@ import (
 const (
 	tickInterval     = 5 * time.Millisecond
 	idleTickInterval = 100 * time.Millisecond
+	// maxBusyInterval bounds the wait of a gateway's ack in the inbox. It arrives at any phase of a long tick.
+	maxBusyInterval = 20 * time.Millisecond
 	// A longer step of the clock is a pause of the process.
 	maxClockStep = 250 * time.Millisecond
 	// eventsPerClockRead is the number of events between checks of the clock.
@@ -129,6 +131,7 @@ func (l *eventLoop) scheduleWakeup() {
 	delay := l.options.Clock.GetDelay(time.Now())
 	switch {
 	case delay > 0:
+		delay = min(delay, l.getNextMultiple(maxBusyInterval)-l.now)
 	case l.engine.HasWork() || l.hasReportedBacklog || len(l.unaccepted) > 0:
 		delay = l.getNextMultiple(tickInterval) - l.now
 	default:

@@ -33,6 +33,7 @@ type relay struct {
 	hasSections          bool             // A section has arrived since the last batch.
 	closedAt             time.Duration    // Of the last batch.
 	message              []byte           // Scratch space.
+	answered             []*link          // Scratch space.
 	leaders              map[uint32]*link // By shard. Nil is this node.
 }
 
@@ -138,13 +139,19 @@ func (r *relay) settleLocked() {
 	delay := r.merger.Settle(now, func(ack *model.GatewayAck) {
 		message := wire.AppendGatewayAck(nil, ack)
 		if source := r.leaders[ack.Shard]; source != nil {
-			source.conn.Send(wire.Paced, message)
+			source.conn.Enqueue(message)
+			r.answered = append(r.answered, source)
 			return
 		}
 		for messageType, body := range wire.Messages(message) {
 			r.hub.handler.HandleShardMessages(int(ack.Shard), []Message{{wire.Message{Type: messageType, Body: body}, &Session{}}})
 		}
 	})
+	// The slowest of many agents seldom answers before the phase of the links, and the next one is a whole tick later.
+	for _, source := range r.answered {
+		source.conn.WakeWriter()
+	}
+	r.answered = slices.Delete(r.answered, 0, len(r.answered))
 	if sentAt := r.merger.GetSettledTime(); sentAt != previousSentAt {
 		r.hub.metrics.settleSeconds.Observe((now - sentAt).Seconds())
 	}
