@@ -32,6 +32,7 @@ func (discardSink) AddSpan(*otlp.Source, model.TraceID, []byte) {}
 func (discardSink) AddEvent(*model.Event)                       {}
 func (discardSink) MarkDropped(model.TraceID)                   {}
 func (discardSink) MarkRecordLost(model.TraceID)                {}
+func (discardSink) RecordOverflow(time.Duration)                {}
 func (discardSink) RecordDrop(time.Duration)                    {}
 
 func connectDiscardingProvider(t testing.TB) *sdk.Provider {

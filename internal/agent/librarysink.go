@@ -141,6 +141,10 @@ func (sink *librarySink) RecordDrop(since time.Duration) {
 	sink.lockPipeline().RecordLoss(since, false)
 }
 
+func (sink *librarySink) RecordOverflow(since time.Duration) {
+	sink.lockPipeline().RecordOverflow(since, false)
+}
+
 func (sink *librarySink) Flush() {
 	sink.unlockPipeline()
 	clear(sink.spans) // Drops the references to a large span.

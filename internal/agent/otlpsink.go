@@ -109,6 +109,10 @@ func (sink otlpSink) RecordDrop(since time.Duration) error {
 	return sink.addRecords(takeover.Records{LossAge: &since})
 }
 
+func (sink otlpSink) RecordOverflow(since time.Duration) error {
+	return sink.addRecords(takeover.Records{LossAge: &since, IsOverflow: true})
+}
+
 func (sink otlpSink) RecordWatermark(watermark counted.Watermark) {
 	_ = sink.addRecords(takeover.Records{Watermark: &watermark}) // Without it the host stays unverified for longer.
 }
@@ -154,7 +158,11 @@ func (p *pipeline) ingestRecords(records takeover.Records) {
 		p.RecordLoss(buffer.ExportTimeout+p.watermarks.measureLag(now), true)
 	}
 	if records.LossAge != nil {
-		p.RecordLoss(*records.LossAge+p.watermarks.measureLag(now), true) // The report of the loss has waited too.
+		recordLoss := p.RecordLoss
+		if records.IsOverflow {
+			recordLoss = p.RecordOverflow
+		}
+		recordLoss(*records.LossAge+p.watermarks.measureLag(now), true) // The report of the loss has waited too.
 	}
 	if records.Watermark != nil {
 		p.RecordPluginProcess()

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +53,26 @@ func TestDroppedQueueRecordIsConfirmedOnlyIfAnEndCountsAnAbsentSpan(t *testing.T
 			})
 		})
 	}
+}
+
+func TestOnlyADropOfTheClientIsAnOverflow(t *testing.T) {
+	config := newConfig(t)
+	a := startAgent(t, config)
+	countOverflows := func() (count int) {
+		a.pipeline.DrainInput()
+		a.pipeline.runLocked(func() {
+			for _, loss := range a.pipeline.GetCoverage().Losses {
+				if loss.IsOverflow {
+					count++
+				}
+			}
+		})
+		return count
+	}
+	client := queuetest.ConnectNamed(t, config.SocketPath)
+	otlpSink{a}.RecordLoss()
+	require.Zero(t, countOverflows())
+	client.WriteWord(queuetest.LossSinceOffset, uint32(time.Now().UnixMilli()))
+	client.WriteWord(queuetest.LossCountOffset, 1)
+	require.Equal(t, 1, countOverflows())
 }

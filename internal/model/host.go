@@ -77,6 +77,8 @@ type LossInterval struct {
 	// IsGapOnly says that only OTLP input can have been lost, and that the host has had none. A leader counts the interval
 	// all the same, because the host's first export may have failed.
 	IsGapOnly bool
+	// IsOverflow says that a client has dropped single records and has not named their traces.
+	IsOverflow bool
 }
 
 // Coverage states the times for which "this is all I had" is proof. Ages are relative to the moment it was read.

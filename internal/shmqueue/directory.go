@@ -122,7 +122,7 @@ func (d directory) recoverQueues(logger *slog.Logger) (queues []*queueReader, lo
 			lost = true
 			continue
 		}
-		q.drainedAt = time.Time{}
+		q.drainedAt, q.createdAt = time.Time{}, time.Time{}
 		queues = append(queues, q)
 	}
 	return queues, lost, nil

@@ -42,6 +42,8 @@ func (s *checkingSink) MarkRecordLost(model.TraceID) { s.callCount++ }
 
 func (s *checkingSink) RecordDrop(time.Duration) { s.callCount++ }
 
+func (s *checkingSink) RecordOverflow(time.Duration) { s.callCount++ }
+
 func FuzzDrain(f *testing.F) {
 	var event [recordHeaderBytes + maxEventBytes]byte
 	putRecordHeader(event[:], recordEvent, maxEventBytes)

@@ -3,7 +3,6 @@ package shmqueue_test
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -94,17 +93,16 @@ func TestDropBeyondTheLaneIsLossOfAllTraces(t *testing.T) {
 	require.Len(t, agent.Drain().Drops, 1)
 }
 
-func TestLossOfAllTracesCoversRequestsThatTheServiceHandledLate(t *testing.T) {
-	const serviceDelay = 2500 * time.Millisecond
+func TestDropBeyondTheLaneIsAnOverflow(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host").Start()
 	client := queuetest.ConnectNamed(t, agent.Options.SocketPath)
 	client.WriteWord(queuetest.LossSinceOffset, uint32(time.Now().UnixMilli()))
 	client.WriteWord(queuetest.LossCountOffset, 1)
-	require.Greater(t, slices.Max(agent.Drain().Drops), serviceDelay)
+	require.Equal(t, 1, agent.Drain().OverflowCount)
 
 	agent = startSmallAgent(t)
 	startProducer(t, agent, 0).writeVisits(255)
-	require.Greater(t, slices.Max(agent.Drain().Drops), serviceDelay)
+	require.Equal(t, 1, agent.Drain().OverflowCount)
 }
 
 // slowSink calls afterSpan as a service that writes during a pass.

@@ -55,7 +55,7 @@ func (q *queueReader) readNamedHeader(sink Sink) (backlogAge time.Duration, err 
 	}
 	q.wordsReadAt = time.Now()
 	if reportedCount, _ := q.header.reportedLossCount.load(); reportedCount != lossCount {
-		sink.RecordDrop(getWordAge(lossSince) + maxServiceDelay)
+		q.reportClientLoss(getWordAge(lossSince), sink)
 		q.header.reportedLossCount.store(lossCount)
 	}
 	if backlogSince == 0 {

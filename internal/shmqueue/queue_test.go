@@ -323,6 +323,7 @@ func TestLostOrRolledBackDirectoryIsReported(t *testing.T) {
 			if len(records.Drops) == 0 || slices.Max(records.Drops) < minAge {
 				t.Fatalf("expected a loss interval of at least %v, actual %v", minAge, records.Drops)
 			}
+			require.Zero(t, records.OverflowCount+agent.Drain().OverflowCount)
 		})
 	}
 }

@@ -19,12 +19,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
-const (
-	chunkBytes = 2 * maxPayloadBytes
-	// maxServiceDelay is how long before a client's first unattributed drop its loss starts. A queue overflows on a starved machine,
-	// whose service is late too, so it drops visits of requests that have ended on all other hosts. See journal/bug-queue-overflow.md.
-	maxServiceDelay = 3 * time.Second
-)
+const chunkBytes = 2 * maxPayloadBytes
 
 var (
 	errMemoryFault = errors.New("memory fault: the queue file was truncated")
@@ -49,6 +44,8 @@ type Sink interface {
 	MarkRecordLost(id model.TraceID)
 	// RecordDrop says that records written between `since` ago and now may be missing.
 	RecordDrop(since time.Duration)
+	// RecordOverflow is RecordDrop for records that a client has dropped because its queue and its lane were full.
+	RecordOverflow(since time.Duration)
 	// Flush follows each chunk of records, each fragmented span and each Drain.
 	Flush()
 }
@@ -74,6 +71,7 @@ type queueReader struct {
 	openVisits openVisitTable
 	// drainedAt is the start of the last pass that finished the queue. It is zero for a recovered queue until then.
 	drainedAt   time.Time
+	createdAt   time.Time // Zero for a recovered queue.
 	wordsReadAt time.Time // When the words of a named queue were last valid.
 	isInPass    bool      // The current pass has set the passHead of each subqueue.
 	isLastPass  bool      // The queue was abandoned by then.
@@ -97,7 +95,7 @@ type subqueueReader struct {
 
 func newQueueReader(id uint64, m *mapping) (*queueReader, error) {
 	now := time.Now()
-	q := &queueReader{mapping: m, id: id, openVisits: m.getOpenVisits(), drainedAt: now, wordsReadAt: now, sources: map[uint16]*otlp.Source{}}
+	q := &queueReader{mapping: m, id: id, openVisits: m.getOpenVisits(), drainedAt: now, createdAt: now, wordsReadAt: now, sources: map[uint16]*otlp.Source{}}
 	for index := range m.subqueueCount {
 		q.subqueues = append(q.subqueues, subqueueReader{ring: m.getRing(index)})
 	}
@@ -271,10 +269,10 @@ func (q *queueReader) readDescriptorHeader(sink Sink) (backlogAge time.Duration)
 	// Loss is read first: a backlog that ends after this point has been reported.
 	if q.header.lossSinceUnixNano.Load() != 0 {
 		since := q.header.lossSinceUnixNano.Swap(0)
-		if q.header.backlogSubqueueCount.Load() > 0 {
+		if q.laneBytes == 0 && q.header.backlogSubqueueCount.Load() > 0 { // The first release marks only the start of a backlog.
 			q.header.lossSinceUnixNano.CompareAndSwap(0, time.Now().UnixNano())
 		}
-		sink.RecordDrop(getAge(since) + maxServiceDelay)
+		q.reportClientLoss(getAge(since), sink)
 	}
 	if q.header.backlogSubqueueCount.Load() == 0 {
 		return 0
@@ -283,6 +281,15 @@ func (q *queueReader) readDescriptorHeader(sink Sink) (backlogAge time.Duration)
 		return max(getAge(since), 1)
 	}
 	return 0
+}
+
+// reportClientLoss passes on a loss that the client has marked. One that precedes the queue is that of its earlier queue.
+func (q *queueReader) reportClientLoss(since time.Duration, sink Sink) {
+	if since-time.Millisecond > time.Since(q.createdAt) { // A word has milliseconds.
+		sink.RecordDrop(since)
+	} else {
+		sink.RecordOverflow(since)
+	}
 }
 
 func getAge(unixNano int64) time.Duration {

@@ -147,6 +147,14 @@ func (b *Buffer) RecordLoss(since time.Duration, otlpOnly bool) {
 	b.header.losses.Add(kind, b.clock.Now.Add(-since), b.clock.Now)
 }
 
+// RecordOverflow is RecordLoss for the records that a client has dropped.
+func (b *Buffer) RecordOverflow(since time.Duration, isOTLP bool) {
+	if since = max(since, 0); isOTLP {
+		since += b.getMaxExportWait()
+	}
+	b.header.losses.Add(summary.LossOverflow, b.clock.Now.Add(-since), b.clock.Now)
+}
+
 // GetCoverage returns the times for which the host can account for every trace. The next call reuses Losses.
 func (b *Buffer) GetCoverage() model.Coverage {
 	b.recordRetries()

@@ -1,7 +1,9 @@
 package receiver
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -19,19 +21,29 @@ const (
 // addRecords passes records of a marker to the sink.
 func (b *batcher) addRecords(records iter.Seq[counted.Record]) {
 	var lossAge time.Duration
+	var hasOverflow bool
+	var malformedIDs []model.TraceID
 	for record := range records {
 		switch {
 		case record.Event.Kind != 0:
 			if b.events = append(b.events, record.Event); len(b.events) == maxBatchEvents {
 				b.flushEvents()
 			}
-		case record.Event.TraceID != model.TraceID{}:
-			b.markDropped(record.Event.TraceID)
+		case record.Event.TraceID != model.TraceID{}: // The line is no span, so every span of the trace may arrive.
+			malformedIDs = append(malformedIDs, record.Event.TraceID)
 		default:
-			lossAge = max(lossAge, record.LossAge, malformedRecordAge)
+			lossAge, hasOverflow = max(lossAge, record.LossAge, malformedRecordAge), hasOverflow || record.LossAge > 0
 		}
 	}
-	if b.flushEvents(); lossAge > 0 && b.sinkErr == nil {
+	if b.flushEvents(); len(malformedIDs) > 0 {
+		b.markRefused(slices.Compact(malformedIDs))
+		b.sinkErr = cmp.Or(b.sinkErr, b.refusalErr)
+	}
+	switch {
+	case b.sinkErr != nil:
+	case hasOverflow:
+		b.sinkErr = b.sink.RecordOverflow(lossAge)
+	case lossAge > 0:
 		b.sinkErr = b.sink.RecordDrop(lossAge)
 	}
 }

@@ -34,6 +34,11 @@ func (sink *recordingSink) RecordDrop(since time.Duration) error {
 	return nil
 }
 
+func (sink *recordingSink) RecordOverflow(since time.Duration) error {
+	sink.calls = append(sink.calls, fmt.Sprint("overflow ", since))
+	return nil
+}
+
 func (sink *recordingSink) RecordWatermark(watermark counted.Watermark) {
 	if watermark.Time != 0 {
 		sink.calls = append(sink.calls, fmt.Sprint("watermark ", watermark.Time))
@@ -82,7 +87,7 @@ func TestCountedRequestIsStoredOnceWithEndsLast(t *testing.T) {
 		encoder.AddLoss(3 * time.Second)
 		encoder.AddWatermark(4 * time.Second)
 		sink, _ := exportAll(t, isJSON, first, first, newRequest("stock"), encoder.AppendMarker(nil), counted.NewEncoder(nil).AppendMarker(newRequest("c")))
-		require.Equal(t, []string{"start", "call", "span a", "span b", "end", "drop 3s", "watermark 4s", "span c"}, sink.calls)
+		require.Equal(t, []string{"start", "call", "span a", "span b", "end", "overflow 3s", "watermark 4s", "span c"}, sink.calls)
 		require.Equal(t, effects{SpanCount: 4}, sink.effects)
 	}
 }
@@ -107,9 +112,9 @@ func TestUnknownMarkerVersionLeavesSpansUncounted(t *testing.T) {
 	require.Empty(t, sink.calls)
 }
 
-func TestMalformedRecordIsLoss(t *testing.T) {
+func TestMalformedRecordIsAnUnconfirmedLoss(t *testing.T) {
 	marker := bytes.Replace(newMarker(counted.NewEncoder(nil)), []byte("root"), []byte("ROOT"), 1)
 	sink, _ := exportAll(t, false, bytes.Replace(marker, []byte("C 00"), []byte("C xx"), 1))
 	require.Equal(t, []string{"drop 1s", "end"}, sink.calls)
-	require.Equal(t, []model.TraceID{otlptest.NewTraceID(1)}, sink.Dropped)
+	require.Equal(t, effects{IsRefused: true}, sink.effects)
 }

@@ -54,8 +54,10 @@ type Sink interface {
 	AddSpans(source *otlp.Source, spans []Span) error
 	// AddEvents stores breadcrumbs of an SDK plug-in.
 	AddEvents(events []model.Event) error
-	// RecordDrop records that an SDK plug-in lost records between `since` ago and now.
+	// RecordDrop records that records of an SDK plug-in from between `since` ago and now may be missing.
 	RecordDrop(since time.Duration) error
+	// RecordOverflow is RecordDrop for records that the plug-in has dropped.
+	RecordOverflow(since time.Duration) error
 	// RecordWatermark follows the spans and records of an SDK plug-in's request.
 	RecordWatermark(watermark counted.Watermark)
 	// MarkDropped records that the trace may lack a span.

@@ -228,6 +228,7 @@ func (b *Breadcrumbs) Load(encoded []byte) {
 func (b *Breadcrumbs) FillReport(report *model.Report, exactSpanCount uint32, mayRepeat bool) {
 	allVisitsCounted := report.Flags&(model.ReportSummaryTruncated|model.ReportSizeLimit) == 0
 	missingSpanCount, missingCallCount := -int64(exactSpanCount), int64(0)
+	hasAbort := false
 	for index := range b.entries {
 		e := &b.entries[index]
 		if e.isCall {
@@ -247,18 +248,34 @@ func (b *Breadcrumbs) FillReport(report *model.Report, exactSpanCount uint32, ma
 		case visitOpen:
 			visit.Flags |= model.VisitOpen
 			allVisitsCounted = false
-		case visitAborted: // At least the span that was open is lost.
-			report.Flags |= model.ReportSpansDropped | model.ReportRecordsDropped
+		case visitAborted: // It had at least one span. The kill may have lost only its end.
+			report.Flags |= model.ReportRecordsDropped
+			missingSpanCount, hasAbort = missingSpanCount+1, true
 		case visitEndDropped, visitEnded:
 		}
 		missingSpanCount += int64(e.spanCount)
 		missingCallCount += int64(e.callCount)
 		report.Visits = append(report.Visits, visit)
 	}
-	if missingSpanCount > 0 {
+	if missingSpanCount > 0 || hasAbort && b.countCallingSpans() > int(exactSpanCount) {
 		report.Flags |= model.ReportSpansDropped
 	}
 	if missingSpanCount > 0 || missingCallCount > 0 || allVisitsCounted && (missingSpanCount < 0 && !mayRepeat || missingCallCount < 0) {
 		report.Flags |= model.ReportRecordsDropped
 	}
+}
+
+// countCallingSpans returns the count of distinct spans that have made a call. It returns zero if one may still be running, or may
+// belong to another SDK.
+func (b *Breadcrumbs) countCallingSpans() int {
+	spanIDs := map[[8]byte]bool{}
+	for index := range b.entries {
+		switch e := &b.entries[index]; {
+		case !e.isCall && (e.state == visitOpen || model.VisitFlags(e.flags)&model.VisitContinuation != 0):
+			return 0
+		case e.isCall && e.spanID != [8]byte{}:
+			spanIDs[e.spanID] = true
+		}
+	}
+	return len(spanIDs)
 }

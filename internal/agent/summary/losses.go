@@ -20,6 +20,8 @@ const (
 	LossBuffer
 	// LossOutage is OTLP input, if the host has any, for which the agent was unavailable.
 	LossOutage
+	// LossOverflow is records that a client has dropped without naming their traces.
+	LossOverflow
 )
 
 // maxLossCount bounds the intervals in a LossLog, because each model.FeedAck carries them all.
@@ -110,7 +112,7 @@ func (l *LossLog) AppendIntervals(dst []model.LossInterval, now Time, hasOTLP bo
 		}
 		dst = append(dst, model.LossInterval{
 			StartAge: interval.start.GetAge(now), EndAge: interval.end.GetAge(now), Reason: reason,
-			IsGapOnly: interval.kind == LossOutage && !hasOTLP,
+			IsGapOnly: interval.kind == LossOutage && !hasOTLP, IsOverflow: interval.kind == LossOverflow,
 		})
 	}
 	return dst

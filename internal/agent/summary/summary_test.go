@@ -66,6 +66,30 @@ func TestAbortEndsOnlyAnOpenVisit(t *testing.T) {
 	}
 }
 
+func TestAbortConfirmsALossOnlyIfTheRecordsProveAnAbsentSpan(t *testing.T) {
+	for name, test := range map[string]struct {
+		callCount   byte
+		spanCount   uint32
+		isConfirmed bool
+	}{
+		"no span":                 {0, 0, true},
+		"only the end is lost":    {0, 1, false},
+		"a call is running":       {2, 1, true},
+		"every call has its span": {2, 3, false},
+	} {
+		var breadcrumbs Breadcrumbs
+		breadcrumbs.Merge(AppendEvent(nil, &model.Event{Kind: model.EventVisitStart, VisitID: 1, Visit: model.Visit{Flags: model.VisitRoot}}))
+		for index := range test.callCount {
+			breadcrumbs.Merge(AppendEvent(nil, &model.Event{Kind: model.EventCall, Call: model.Call{ID: model.CallID(index + 1), SpanID: [8]byte{index + 1}}}))
+		}
+		breadcrumbs.Merge(AppendEvent(nil, &model.Event{Kind: model.EventVisitAbort, VisitID: 1}))
+		var report model.Report
+		breadcrumbs.FillReport(&report, test.spanCount, false)
+		require.NotZero(t, report.Flags&model.ReportRecordsDropped, name)
+		require.Equal(t, test.isConfirmed, report.Flags&model.ReportSpansDropped != 0, name)
+	}
+}
+
 func FuzzBreadcrumbs(f *testing.F) {
 	f.Add(AppendEvent(nil, &model.Event{Kind: model.EventVisitEnd, VisitID: 1, Visit: model.Visit{CallID: 2, Caller: 3}, SpanCount: 300}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -47,8 +47,10 @@ type Records struct {
 	// HasStockInput says that a request of a stock SDK was refused.
 	HasStockInput bool `json:"has_stock_input,omitempty"`
 	// LossAge is the start of a period in which spans of unknown traces were lost.
-	LossAge   *time.Duration     `json:"loss_age_ns,omitempty"`
-	Watermark *counted.Watermark `json:"watermark,omitempty"`
+	LossAge *time.Duration `json:"loss_age_ns,omitempty"`
+	// IsOverflow says that a plug-in has dropped them.
+	IsOverflow bool               `json:"is_overflow,omitempty"`
+	Watermark  *counted.Watermark `json:"watermark,omitempty"`
 }
 
 // Trigger triggers a trace or, with Related, only the traces that are related to it.

@@ -16,7 +16,7 @@ func TestClockJumpMovesTheEndOfAPeriod(t *testing.T) {
 			s.b.setConnected(false)
 			s.triggerAfterRequest()
 			s.runFor(jumpDelay)
-			s.b.losses = append(s.b.losses, simulatedLoss{requestStart + missed, requestEnd + missed, model.ReasonSpansDropped})
+			s.b.losses = append(s.b.losses, simulatedLoss{from: requestStart + missed, to: requestEnd + missed, reason: model.ReasonSpansDropped})
 			s.now += missed
 			s.engine.HandlePause(missed)
 			s.engine.HandleClockJump(s.now, missed)
@@ -37,7 +37,7 @@ func TestClockJumpMovesTheTimeOfADeferredTrigger(t *testing.T) {
 	s.electLeader()
 	s.trigger("a")
 	s.runFor(time.Millisecond)
-	s.b.losses = append(s.b.losses, simulatedLoss{secondTriggerAt + missed - 2*time.Second, secondTriggerAt + missed - time.Second, model.ReasonSpansDropped})
+	s.b.losses = append(s.b.losses, simulatedLoss{from: secondTriggerAt + missed - 2*time.Second, to: secondTriggerAt + missed - time.Second, reason: model.ReasonSpansDropped})
 	s.now += missed
 	s.engine.HandlePause(missed)
 	s.engine.HandleClockJump(s.now, missed)

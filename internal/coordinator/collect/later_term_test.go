@@ -50,7 +50,7 @@ func triggerBeforeClockJump(t *testing.T, termDuration time.Duration, isElectedA
 	if s.runFor(termDuration); !isElectedAfterJump {
 		s.electLeader()
 	}
-	s.b.losses = append(s.b.losses, simulatedLoss{requestStart + missed, requestEnd + missed, model.ReasonSpansDropped})
+	s.b.losses = append(s.b.losses, simulatedLoss{from: requestStart + missed, to: requestEnd + missed, reason: model.ReasonSpansDropped})
 	s.now += missed
 	s.engine.HandlePause(missed)
 	s.engine.HandleClockJump(s.now, missed)

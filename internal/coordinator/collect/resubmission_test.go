@@ -84,7 +84,7 @@ func TestResubmissionIgnoresALossThatWasReportedAfterTheStatus(t *testing.T) {
 			s := newFixedSchedule(t, model.InputLibrary)
 			s.triggerAfterRequest()
 			s.requireTrace(2*time.Second, "complete with 1 spans")
-			s.d.losses, s.d.isCoverageSent = append(s.d.losses, simulatedLoss{requestStart, s.now, model.ReasonSpansDropped}), false
+			s.d.losses, s.d.isCoverageSent = append(s.d.losses, simulatedLoss{from: requestStart, to: s.now, reason: model.ReasonSpansDropped}), false
 			if hasElection {
 				s.electLeader()
 			}

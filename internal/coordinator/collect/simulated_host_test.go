@@ -64,8 +64,9 @@ type simulatedBuffer struct {
 }
 
 type simulatedLoss struct {
-	from, to time.Duration
-	reason   model.Reason
+	from, to   time.Duration
+	reason     model.Reason
+	isOverflow bool
 }
 
 type hostTrace struct {
@@ -229,7 +230,13 @@ func (h *simulatedHost) endWatches() {
 
 func (h *simulatedHost) dropInput(duration time.Duration) {
 	h.dropsInputUntil, h.isCoverageSent = max(h.dropsInputUntil, h.cluster.now+duration), false
-	h.losses = append(h.losses, simulatedLoss{h.cluster.now - inputDelays[h.input], h.cluster.now + duration, model.ReasonSpansDropped})
+	h.losses = append(h.losses, simulatedLoss{from: h.cluster.now - inputDelays[h.input], to: h.cluster.now + duration, reason: model.ReasonSpansDropped})
+}
+
+// overflowQueue is dropInput by a client.
+func (h *simulatedHost) overflowQueue(duration time.Duration) {
+	h.dropInput(duration)
+	h.losses[len(h.losses)-1].isOverflow = true
 }
 
 // awaitWatermark delays the host's coverage until a killed plug-in has timed out, and then records a loss.
@@ -238,7 +245,7 @@ func (h *simulatedHost) awaitWatermark() {
 	h.killTimes = append(h.killTimes, c.now)
 	c.scheduleAt(c.now+watermarkTimeout, func() {
 		if h.incarnation == incarnation {
-			h.killTimes, h.losses = h.killTimes[1:], append(h.losses, simulatedLoss{watermark, c.now, model.ReasonSpansDropped})
+			h.killTimes, h.losses = h.killTimes[1:], append(h.losses, simulatedLoss{from: watermark, to: c.now, reason: model.ReasonSpansDropped})
 			h.isCoverageSent = false
 		}
 	})
@@ -258,7 +265,7 @@ func (h *simulatedHost) createBuffer() {
 	h.simulatedBuffer = simulatedBuffer{
 		lastID: h.cluster.random.Uint64() >> 1, historyStart: -model.UnlimitedAge, watchStart: -model.UnlimitedAge,
 		createdAt: h.cluster.now, minFeedDelay: model.UnlimitedAge,
-		losses: []simulatedLoss{{-model.UnlimitedAge, h.cluster.now, model.ReasonBufferLost}},
+		losses: []simulatedLoss{{from: -model.UnlimitedAge, to: h.cluster.now, reason: model.ReasonBufferLost}},
 	}
 }
 
@@ -523,7 +530,9 @@ func (h *simulatedHost) sendAck() {
 	ack.Backlog = h.getBacklog()
 	ack.ExportWait, ack.Coverage = inputDelays[h.input], model.Coverage{HistoryAge: h.getAge(h.historyStart)}
 	for _, loss := range h.losses {
-		ack.Coverage.Losses = append(ack.Coverage.Losses, model.LossInterval{StartAge: h.getAge(loss.from), EndAge: h.getAge(loss.to) + h.missedShardTime, Reason: loss.reason})
+		ack.Coverage.Losses = append(ack.Coverage.Losses, model.LossInterval{
+			StartAge: h.getAge(loss.from), EndAge: h.getAge(loss.to) + h.missedShardTime, Reason: loss.reason, IsOverflow: loss.isOverflow,
+		})
 		h.isCoverageSent = h.isCoverageSent && loss.to <= h.cluster.now // The loss still grows.
 	}
 	sent := ack // Only an ack that is sent escapes to the heap.

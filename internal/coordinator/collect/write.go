@@ -162,6 +162,9 @@ func (e *Engine) describeTrace(t *trace, gaps []manifest.Missing, hasStatus bool
 	}
 	described.WatchedUntilUnixMicro, described.GrantedAtUnixMicro = max(watchedUntil, previous.watchedUntilUnixMicro), previous.grantedAtUnixMicro
 
+	described.DeriveWatch()
+	facts.WatchDuration = described.Facts.WatchDuration
+
 	revision.Shared = e.addExceptions(t, described)
 	if described.Status = model.StatusCollecting; hasStatus {
 		described.Status = described.ComputeStatus()
@@ -197,13 +200,14 @@ func (e *Engine) addExceptions(t *trace, described *manifest.Manifest) (shared [
 		return nil
 	}
 	type entryKey struct {
-		host   string
-		reason model.Reason
-		scope  manifest.Scope
+		host       string
+		reason     model.Reason
+		scope      manifest.Scope
+		isOverflow bool
 	}
 	indexes := map[entryKey]int{}
 	for _, exception := range slices.Concat(own, slices.DeleteFunc(slices.Clone(ofFleet.List), isIrrelevant)) {
-		key := entryKey{exception.Host, exception.Reason, exception.Scope}
+		key := entryKey{exception.Host, exception.Reason, exception.Scope, exception.IsOverflow}
 		if index, isListed := indexes[key]; !isListed {
 			indexes[key], described.Exceptions = len(described.Exceptions), append(described.Exceptions, exception)
 		} else if exception.To > described.Exceptions[index].To { // It outlasts a narrower period.

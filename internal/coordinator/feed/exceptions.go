@@ -93,7 +93,7 @@ func (t *Tracker) appendLosses(dst []manifest.Exception, host *Host, withHistory
 	scope := t.getScope(host)
 	for listed := range host.iterateLosses {
 		exception := manifest.NewLoss(host.Name, listed.Reason, listed.From, listed.To)
-		if listed.Reason != model.ReasonBufferLost { // An earlier buffer may have had other services.
+		if exception.IsOverflow = listed.IsOverflow; listed.Reason != model.ReasonBufferLost { // An earlier buffer may have had other services.
 			exception.Scope = scope
 		}
 		dst = append(dst, exception)

@@ -89,11 +89,12 @@ func (j *journal) hasUnverifiedRevision() bool { return !j.log.GetWatermark().In
 
 // mayApply reports whether exception may apply to a revision that has been written.
 func (j *journal) mayApply(exception *manifest.Exception) bool {
-	if !exception.Proof.Includes(j.forgotten) {
+	proof := exception.GetLeastProof()
+	if !proof.Includes(j.forgotten) {
 		return true
 	}
 	return slices.ContainsFunc(j.batches, func(batch revisionBatch) bool {
-		return !exception.Proof.Includes(batch.required) && batch.starts.Overlaps(exception)
+		return !proof.Includes(batch.required) && batch.starts.Overlaps(exception)
 	})
 }
 

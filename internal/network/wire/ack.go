@@ -188,11 +188,15 @@ func DecodeFeedAck(body []byte, ack *model.FeedAck) error {
 func encodeLoss(loss model.LossInterval) *wirepb.Loss {
 	return &wirepb.Loss{
 		StartAge: encodeAge(loss.StartAge), EndAge: encodeAge(loss.EndAge), IsBufferLost: loss.Reason == model.ReasonBufferLost, IsGapOnly: loss.IsGapOnly,
+		IsOverflow: loss.IsOverflow,
 	}
 }
 
 func decodeLoss(message *wirepb.Loss) model.LossInterval {
-	loss := model.LossInterval{StartAge: decodeAge(message.StartAge), EndAge: decodeAge(message.EndAge), Reason: model.ReasonSpansDropped, IsGapOnly: message.IsGapOnly}
+	loss := model.LossInterval{
+		StartAge: decodeAge(message.StartAge), EndAge: decodeAge(message.EndAge), Reason: model.ReasonSpansDropped, IsGapOnly: message.IsGapOnly,
+		IsOverflow: message.IsOverflow,
+	}
 	if message.IsBufferLost {
 		loss.Reason = model.ReasonBufferLost
 	}

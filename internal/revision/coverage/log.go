@@ -13,7 +13,7 @@
 //   - An Update commits after, or with, every revision that was written before it was taken. Each report that preceded it is by then
 //     in a revision, or its trace is pending.
 //   - Watermarks never decrease. Every host of the fleet has a proof that includes the latest one, or has an open interval.
-//   - A closed interval applies to no trace that its host had proved before the loss.
+//   - A closed interval applies to no trace that its host had proved before the loss, unless it is an overflow and the trace was watched.
 //   - Forgetting only widens intervals, so it never makes a trace complete.
 //
 // A Log is immutable, reads no clock and performs no I/O. A value of type time.Duration is a shard time.

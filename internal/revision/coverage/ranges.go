@@ -64,7 +64,7 @@ func (l *Log) hasChanged(interval *Interval, since time.Duration) bool {
 	if interval.RemovedAt != manifest.MaxTime {
 		return interval.RemovedAt >= since
 	}
-	return interval.AddedAt >= since && !interval.Proof.Includes(l.findView(interval.AddedAt).GetWatermark().Proof)
+	return interval.AddedAt >= since && !interval.GetLeastProof().Includes(l.findView(interval.AddedAt).GetWatermark().Proof)
 }
 
 // ListChangedRanges returns the revisions whose settled status may have changed from the version since on.

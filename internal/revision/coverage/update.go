@@ -98,7 +98,7 @@ func (l *Log) applyLosses(now time.Duration, endPosition int64, update *Update) 
 	l.closed = slices.Clone(l.closed)
 	for _, loss := range update.Losses {
 		loss.WrittenUntil, loss.AddedAt, loss.RemovedAt = l.GetWatermark().Time, now, manifest.MaxTime
-		loss.Positions = Range{l.findStartPosition(loss.Proof), endPosition}
+		loss.Positions = Range{l.findStartPosition(loss.GetLeastProof()), endPosition}
 		recent := l.findClosedSince(now - historyDuration)
 		if index := slices.IndexFunc(recent, loss.continues); index >= 0 {
 			loss.Exception = mergeExceptions(recent[index].Exception, loss.Exception)
@@ -113,13 +113,14 @@ func (l *Log) applyLosses(now time.Duration, endPosition int64, update *Update) 
 
 // continues reports whether the interval is a later report of the same loss, which has grown.
 func (i *Interval) continues(earlier Interval) bool {
-	isSameKind := earlier.Host == i.Host && earlier.Reason == i.Reason && earlier.Scope == i.Scope && i.Scope != manifest.ScopeOverwrite
+	isSameKind := earlier.Host == i.Host && earlier.Reason == i.Reason && earlier.Scope == i.Scope && earlier.IsOverflow == i.IsOverflow &&
+		i.Scope != manifest.ScopeOverwrite
 	return isSameKind && i.Proof.Includes(earlier.Proof) && i.Proof.VerifiedUntil <= earlier.To
 }
 
 // mergeExceptions returns an exception that applies wherever one of the two does.
 func mergeExceptions(first, second manifest.Exception) manifest.Exception {
-	first.Proof, first.To = first.Proof.Intersect(second.Proof), max(first.To, second.To)
+	first.Proof, first.To, first.IsOverflow = first.Proof.Intersect(second.Proof), max(first.To, second.To), first.IsOverflow || second.IsOverflow
 	return first
 }
 

@@ -74,7 +74,7 @@ func convertManifest(message *manifestpb.Manifest) Manifest {
 		Facts: convertFacts(message.Facts), Progress: convertProgress(message.Progress),
 		Gaps: convertList(message.Gaps, convertMissing), Warnings: convertList(message.Warnings, convertWarning),
 	}
-	if message.IsInferred {
+	if m.DeriveWatch(); message.IsInferred {
 		m.Evidence = EvidenceInferred
 	}
 	m.Triggers, m.Hosts = convertList(message.Triggers, m.convertTrigger), convertList(message.Hosts, m.convertHost)
@@ -143,7 +143,7 @@ func convertHostStart(message *manifestpb.HostStart) HostStart {
 func ConvertException(message *manifestpb.Exception) Exception {
 	return Exception{
 		Host: message.GetHost(), Reason: message.GetReason().ToModel(), Proof: ConvertProof(message.GetProof()),
-		To: time.Duration(message.GetTo()), Scope: Scope(message.GetScope()),
+		To: time.Duration(message.GetTo()), Scope: Scope(message.GetScope()), IsOverflow: message.GetIsOverflow(),
 	}
 }
 

@@ -37,7 +37,9 @@ func EncodeExceptions(exceptions []Exception) []byte {
 
 // ToMessage returns the stored form.
 func (e *Exception) ToMessage() *manifestpb.Exception {
-	return &manifestpb.Exception{Host: e.Host, Reason: manifestpb.NewReason(e.Reason), Proof: e.Proof.ToMessage(), To: int64(e.To), Scope: manifestpb.Scope(e.Scope)}
+	return &manifestpb.Exception{
+		Host: e.Host, Reason: manifestpb.NewReason(e.Reason), Proof: e.Proof.ToMessage(), To: int64(e.To), Scope: manifestpb.Scope(e.Scope), IsOverflow: e.IsOverflow,
+	}
 }
 
 // ToMessage returns the stored form.

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +14,7 @@ var sampleManifest = Manifest{
 	FirstFinishedAtUnixMicro: 1_800_000_000_000_001, FinishedAtUnixMicro: 1_800_000_000_000_002,
 	Facts: Facts{
 		Start: -5, End: 7, TriggeredAt: 6, FedAt: 8, WrittenAt: 9, DueFrom: 3, WaitStart: 2, ExportWait: 4, HasMessage: true, IsEdgeRequest: true, DeferredAt: 1,
+		WatchDuration: 10 * time.Minute,
 	},
 	Evidence: EvidenceInferred, Broadcast: true,
 	Triggers: []model.Trigger{
@@ -29,7 +31,7 @@ var sampleManifest = Manifest{
 		HostStarts: []HostStart{{15, MaxTime, true}}, RootStart: -16,
 		OpenCalls: []OpenCall{{model.Call{ID: 11, Callee: 12, SpanID: [8]byte{4}, Flags: model.CallMessage}, 13, true, 14}},
 	},
-	Exceptions: []Exception{{"a", model.ReasonUnreachable, Proof{MinTime, 1, 2}, MaxTime, ScopeInterior}},
+	Exceptions: []Exception{{"a", model.ReasonUnreachable, Proof{MinTime, 1, 2}, MaxTime, ScopeInterior, true}},
 }
 
 func TestEncodingKeepsEveryFieldAndRejectsTruncation(t *testing.T) {

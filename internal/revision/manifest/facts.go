@@ -32,6 +32,8 @@ type Facts struct {
 	DueFrom time.Duration
 	// WaitStart is the time from which the wait for the trace's gaps counts.
 	WaitStart time.Duration
+	// WatchDuration is the time from WrittenAt for which a late record is promised to add a revision. Manifest.DeriveWatch sets it.
+	WatchDuration time.Duration
 	// ExportWait is the setting export_wait.
 	ExportWait time.Duration
 	// HasMessage says that the trace has a message. No record says how many consumers that has, and one may be a stock SDK that has
@@ -39,6 +41,13 @@ type Facts struct {
 	HasMessage bool
 	// IsEdgeRequest says that the first model.LateWindow of the period only stands for earlier attempts of an outside caller.
 	IsEdgeRequest bool
+}
+
+// DeriveWatch sets Facts.WatchDuration, which is not stored, from two wall times of one leader.
+func (m *Manifest) DeriveWatch() {
+	if m.Facts.WatchDuration = 0; m.WatchedUntilUnixMicro != 0 {
+		m.Facts.WatchDuration = min(time.UnixMicro(m.WatchedUntilUnixMicro).Sub(time.UnixMicro(m.StoredAtUnixMicro)), model.LateWindow)
+	}
 }
 
 // GetReadDeadline returns the time up to which each host must have read its input.
@@ -114,7 +123,22 @@ type Exception struct {
 	Proof  Proof
 	To     time.Duration
 	Scope  Scope
+	// IsOverflow says that a client has dropped records of unknown traces. A late loss counts as a late span does, so Proof must also
+	// cover the time for which a trace is watched.
+	IsOverflow bool
 }
+
+// GetLeastProof returns a proof that covers no trace to which the exception applies.
+func (e *Exception) GetLeastProof() Proof {
+	proof := e.Proof
+	if e.IsOverflow && proof.VerifiedUntil != MaxTime {
+		proof = proof.Intersect(Proof{proof.VerifiedUntil - maxWatchAge, MaxTime, proof.VerifiedUntil - maxWatchAge})
+	}
+	return proof
+}
+
+// maxWatchAge bounds the time from a trace's key to the end of its watch. The key of a renewal may follow the period by a minute.
+const maxWatchAge = model.LateWindow + time.Minute
 
 // NewLoss returns the exception for a host that may have lost the spans that ended between from and to.
 func NewLoss(host string, reason model.Reason, from, to time.Duration) Exception {
@@ -131,7 +155,12 @@ func (e *Exception) Overlaps(facts *Facts) bool {
 
 // AppliesTo reports whether the exception's host is unverified for a trace.
 func (e *Exception) AppliesTo(facts *Facts, hasGap bool) bool {
-	return e.Overlaps(facts) && (e.Scope == ScopeOverwrite || !e.Proof.Covers(facts)) && (e.Scope != ScopeGap || hasGap)
+	isProved := e.Scope != ScopeOverwrite && e.Proof.Covers(facts) && !e.hasLateLoss(facts)
+	return e.Overlaps(facts) && !isProved && (e.Scope != ScopeGap || hasGap)
+}
+
+func (e *Exception) hasLateLoss(facts *Facts) bool {
+	return e.IsOverflow && facts.WrittenAt+facts.WatchDuration > e.Proof.VerifiedUntil && !e.GetLeastProof().Covers(facts)
 }
 
 // DescribeMissing returns the entry of a trace to which the exception applies.

@@ -46,6 +46,9 @@ func isSuspect(stored *manifest.Manifest, exception *manifest.Exception) bool {
 	if host == nil {
 		return isOrigin(stored, exception.Host)
 	}
+	if exception.IsOverflow { // A span of a visit with no start and no end makes up for an absent span in the counts.
+		return host.VisitCount > 0 && !exception.Proof.Covers(&stored.Facts) && exception.To >= stored.Facts.GetInteriorStart()
+	}
 	hasLostVisits := exception.Reason == model.ReasonHistoryExpired || exception.Reason == model.ReasonBufferLost && exception.To <= stored.Facts.WrittenAt
 	return hasLostVisits && host.Flags&manifest.HostUncounted == 0 && exception.To >= stored.Facts.GetInteriorStart()
 }

@@ -10,8 +10,8 @@
 // Invariants:
 //   - A pending trace is judged by the log as it was before the trace became pending. A later watermark may have passed a report that
 //     no revision holds yet.
-//   - A settled status changes only with a new trigger or revision, when a host returns, or when a host with model.RoleIdleExporter
-//     fails within its export wait of the period.
+//   - A settled status changes only with a new trigger or revision, when a host returns, when a host with model.RoleIdleExporter
+//     fails within its export wait of the period, or when a client's queue overflows while the trace is watched.
 //   - A trace is incomplete exactly if it lists a missing host.
 package status
 

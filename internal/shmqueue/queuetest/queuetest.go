@@ -31,12 +31,13 @@ type Span struct {
 
 // Records is a shmqueue.Sink that keeps everything.
 type Records struct {
-	Spans        []Span
-	Events       []model.Event
-	Drops        []time.Duration
-	DroppedIDs   []model.TraceID // Of MarkDropped and MarkRecordLost.
-	BacklogAge   time.Duration   // Of the last drain.
-	MaxSpanCount int             // If it is not zero, the sink is full once it has that many spans.
+	Spans         []Span
+	Events        []model.Event
+	Drops         []time.Duration
+	DroppedIDs    []model.TraceID // Of MarkDropped and MarkRecordLost.
+	OverflowCount int             // Of the elements of Drops that are overflows.
+	BacklogAge    time.Duration   // Of the last drain.
+	MaxSpanCount  int             // If it is not zero, the sink is full once it has that many spans.
 }
 
 // IsFull implements shmqueue.Sink.
@@ -64,6 +65,12 @@ func (r *Records) MarkRecordLost(id model.TraceID) { r.MarkDropped(id) }
 
 // RecordDrop implements shmqueue.Sink.
 func (r *Records) RecordDrop(since time.Duration) { r.Drops = append(r.Drops, since) }
+
+// RecordOverflow implements shmqueue.Sink.
+func (r *Records) RecordOverflow(since time.Duration) {
+	r.RecordDrop(since)
+	r.OverflowCount++
+}
 
 // FilterEvents returns the events of one kind.
 func (r *Records) FilterEvents(kind model.EventKind) (events []model.Event) {

@@ -12,12 +12,11 @@
 package wirepb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1500,6 +1499,7 @@ type Loss struct {
 	EndAge        uint64                 `protobuf:"varint,2,opt,name=end_age,json=endAge,proto3" json:"end_age,omitempty"`       // age
 	IsBufferLost  bool                   `protobuf:"varint,3,opt,name=is_buffer_lost,json=isBufferLost,proto3" json:"is_buffer_lost,omitempty"`
 	IsGapOnly     bool                   `protobuf:"varint,4,opt,name=is_gap_only,json=isGapOnly,proto3" json:"is_gap_only,omitempty"`
+	IsOverflow    bool                   `protobuf:"varint,5,opt,name=is_overflow,json=isOverflow,proto3" json:"is_overflow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1558,6 +1558,13 @@ func (x *Loss) GetIsBufferLost() bool {
 func (x *Loss) GetIsGapOnly() bool {
 	if x != nil {
 		return x.IsGapOnly
+	}
+	return false
+}
+
+func (x *Loss) GetIsOverflow() bool {
+	if x != nil {
+		return x.IsOverflow
 	}
 	return false
 }
@@ -1702,12 +1709,14 @@ const file_internal_network_wire_wirepb_wire_proto_rawDesc = "" +
 	"exportWait\x12\x1f\n" +
 	"\vhistory_age\x18\x02 \x01(\x04R\n" +
 	"historyAge\x12*\n" +
-	"\x06losses\x18\x03 \x03(\v2\x12.retrace.wire.LossR\x06losses\"\x82\x01\n" +
+	"\x06losses\x18\x03 \x03(\v2\x12.retrace.wire.LossR\x06losses\"\xa3\x01\n" +
 	"\x04Loss\x12\x1b\n" +
 	"\tstart_age\x18\x01 \x01(\x04R\bstartAge\x12\x17\n" +
 	"\aend_age\x18\x02 \x01(\x04R\x06endAge\x12$\n" +
 	"\x0eis_buffer_lost\x18\x03 \x01(\bR\fisBufferLost\x12\x1e\n" +
-	"\vis_gap_only\x18\x04 \x01(\bR\tisGapOnlyB=Z;github.com/dalmora-pay/retrace/internal/network/wire/wirepbb\x06proto3"
+	"\vis_gap_only\x18\x04 \x01(\bR\tisGapOnly\x12\x1f\n" +
+	"\vis_overflow\x18\x05 \x01(\bR\n" +
+	"isOverflowB=Z;github.com/dalmora-pay/retrace/internal/network/wire/wirepbb\x06proto3"
 
 var (
 	file_internal_network_wire_wirepb_wire_proto_rawDescOnce sync.Once

@@ -10,12 +10,11 @@
 package manifestpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1274,6 +1273,7 @@ type Exception struct {
 	Proof         *Proof                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	To            int64                  `protobuf:"zigzag64,4,opt,name=to,proto3" json:"to,omitempty"`
 	Scope         Scope                  `protobuf:"varint,5,opt,name=scope,proto3,enum=retrace.manifest.Scope" json:"scope,omitempty"`
+	IsOverflow    bool                   `protobuf:"varint,6,opt,name=is_overflow,json=isOverflow,proto3" json:"is_overflow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1341,6 +1341,13 @@ func (x *Exception) GetScope() Scope {
 		return x.Scope
 	}
 	return Scope_SCOPE_ALL
+}
+
+func (x *Exception) GetIsOverflow() bool {
+	if x != nil {
+		return x.IsOverflow
+	}
+	return false
 }
 
 type Exceptions struct {
@@ -1503,13 +1510,15 @@ const file_internal_revision_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x0facknowledged_at\x18\x01 \x01(\x12R\x0eacknowledgedAt\x12\x1d\n" +
 	"\n" +
 	"read_until\x18\x02 \x01(\x12R\treadUntil\x12%\n" +
-	"\x0everified_until\x18\x03 \x01(\x12R\rverifiedUntil\"\xbf\x01\n" +
+	"\x0everified_until\x18\x03 \x01(\x12R\rverifiedUntil\"\xe0\x01\n" +
 	"\tException\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.retrace.manifest.ReasonR\x06reason\x12-\n" +
 	"\x05proof\x18\x03 \x01(\v2\x17.retrace.manifest.ProofR\x05proof\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\x12R\x02to\x12-\n" +
-	"\x05scope\x18\x05 \x01(\x0e2\x17.retrace.manifest.ScopeR\x05scope\"=\n" +
+	"\x05scope\x18\x05 \x01(\x0e2\x17.retrace.manifest.ScopeR\x05scope\x12\x1f\n" +
+	"\vis_overflow\x18\x06 \x01(\bR\n" +
+	"isOverflow\"=\n" +
 	"\n" +
 	"Exceptions\x12/\n" +
 	"\x04list\x18\x01 \x03(\v2\x1b.retrace.manifest.ExceptionR\x04list*\xcc\x02\n" +
