@@ -34,6 +34,10 @@ const (
 	blockedService       = "blocked_service"
 	memoryExceeded       = "memory_exceeded"
 	leakedPin            = "leaked_pin"
+	searchDisagrees      = "search_disagrees"
+	exportDisagrees      = "export_disagrees"
+	backupDisagrees      = "backup_disagrees"
+	deletionUndone       = "deletion_undone"
 	unusableRecord       = "unusable_record"
 )
 
@@ -90,6 +94,10 @@ type history struct {
 	writes   []*writeEvent
 	triggers []*triggerEvent
 	reads    []*readEvent
+	deletion *exchange
+	searches []*searchEvent
+	exports  []*exportEvent
+	backups  []*backupEvent
 
 	isWronglyIncomplete bool // In some read.
 }
@@ -100,6 +108,8 @@ type checker struct {
 	faults     []*declaredFault
 	stockHosts map[string]bool // The hosts to which a stock SDK sent spans.
 	startedAt  time.Time
+	listings   []listing
+	hasExport  bool
 }
 
 func (c *checker) reportViolation(kind, format string, arguments ...any) {
@@ -127,6 +137,12 @@ func checkRecord(events []event) verdict {
 			c.faults = append(c.faults, e.Fault)
 		case e.Probe != nil:
 			c.probes[e.Probe.Node] = append(c.probes[e.Probe.Node], e.Probe)
+		case e.ExportEnd != nil:
+			c.hasExport = true
+		case e.Storm != nil:
+			c.checkStorm(e.Storm)
+		case h == nil && e.Search != nil:
+			c.addListing(e.Search)
 		case h == nil:
 			c.reportViolation(unusableRecord, "an event has no trace_id")
 		case e.Write != nil:
@@ -136,6 +152,14 @@ func checkRecord(events []event) verdict {
 			h.triggers = append(h.triggers, e.Trigger)
 		case e.Read != nil:
 			h.reads = append(h.reads, e.Read)
+		case e.Deletion != nil:
+			h.deletion = e.Deletion
+		case e.Search != nil:
+			h.searches = append(h.searches, e.Search)
+		case e.Export != nil:
+			h.exports = append(h.exports, e.Export)
+		case e.Backup != nil:
+			h.backups = append(h.backups, e.Backup)
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(c.probes)) {

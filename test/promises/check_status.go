@@ -106,7 +106,8 @@ func describeWrite(write *writeEvent) string {
 
 // checkAbsentExport requires a trace to show that an agent was down, or refused or had not yet read spans of the request.
 func (c *readChecker) checkAbsentExport(write *writeEvent) {
-	if c.read.TraceStatus == "complete" && !c.isSentLate(write, c.read) {
+	isOptional := write.MayNotHaveStarted && write.Unreferenced
+	if c.read.TraceStatus == "complete" && !c.isSentLate(write, c.read) && !isOptional {
 		c.reportRead(unreportedDrop, "%s, triggered at %s, lacks %s: %s", describeRead(c.read), c.getVerifiedTime(c.read), describeWrite(write), write.Error)
 	}
 }
@@ -214,7 +215,7 @@ func (c *readChecker) isLossExplained(write *writeEvent) bool {
 		finishedAt = max(finishedAt, write.End+maxLateSpanDelay)
 	}
 	heldSince := write.Start
-	if write.Input == inputLibrary {
+	if write.Input.usesQueue() {
 		heldSince -= maxReconnectTime
 	}
 	probes := c.getProbes(write.Node, write.Start, finishedAt)
@@ -227,5 +228,5 @@ func (c *readChecker) isLossExplained(write *writeEvent) bool {
 	}
 	return c.hasLostBuffer(write.Node, heldSince, finishedAt) ||
 		hasReason("unreachable") && c.wasUnreachable(write.Node, write.Start, finishedAt) ||
-		hasReason("spans_dropped") && write.Input == inputLibrary && hasOutage(probes)
+		hasReason("spans_dropped") && write.Input.usesQueue() && hasOutage(probes)
 }

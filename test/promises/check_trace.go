@@ -18,6 +18,10 @@ func (c *checker) checkHistory(h *history) {
 	for _, trigger := range h.triggers {
 		c.checkTriggerAnswer(h, trigger)
 	}
+	c.checkDeletion(h)
+	c.checkSearches(h)
+	c.checkExports(h)
+	c.checkBackups(h)
 	c.checkFinishTime(h)
 	for _, read := range h.reads {
 		c.Counts[fmt.Sprint("read_", read.Status)]++
@@ -32,12 +36,18 @@ func (c *checker) checkHistory(h *history) {
 	if h.isWronglyIncomplete {
 		c.Counts["wrongly_incomplete_traces"]++
 	}
-	index := slices.IndexFunc(h.reads, func(read *readEvent) bool { return read.Final })
-	if index < 0 {
+	if final := h.findFinalRead(); final == nil {
 		c.reportViolation(unusableRecord, "trace %s has no final read", h.traceID)
-	} else if final := h.reads[index]; final.isFinished() {
+	} else if final.isFinished() {
 		c.countStatus("final_", h, final)
 	}
+}
+
+func (h *history) findFinalRead() *readEvent {
+	if index := slices.IndexFunc(h.reads, func(read *readEvent) bool { return read.Final }); index >= 0 {
+		return h.reads[index]
+	}
+	return nil
 }
 
 func (c *checker) countStatus(prefix string, h *history, read *readEvent) {
@@ -52,6 +62,9 @@ func (c *checker) countStatus(prefix string, h *history, read *readEvent) {
 
 func (c *checker) checkTriggerAnswer(h *history, trigger *triggerEvent) {
 	c.Counts[fmt.Sprint("trigger_", trigger.Status)]++
+	if trigger.Status == http.StatusBadRequest && h.mayBeDeleted(trigger.End) {
+		return
+	}
 	if !slices.Contains([]int{0, http.StatusAccepted, http.StatusTooManyRequests, http.StatusServiceUnavailable}, trigger.Status) {
 		c.reportViolation(invalidResponse, "trace %s: %s answered a trigger with status %d", h.traceID, trigger.Node, trigger.Status)
 	}
@@ -59,7 +72,7 @@ func (c *checker) checkTriggerAnswer(h *history, trigger *triggerEvent) {
 		c.checkUnstoredAnswer(h, trigger)
 	}
 	host := trigger.Node
-	if strings.Contains(host, "://") {
+	if isCoordinator(host) {
 		host = coordinatorHost
 	}
 	if hasOutage(c.getProbes(trigger.Node, trigger.Start, trigger.End)) || c.hasDeclaredFault(host, trigger.Start, trigger.End, faultOutage, faultPowerLoss) {
@@ -72,10 +85,12 @@ func (c *checker) checkTriggerAnswer(h *history, trigger *triggerEvent) {
 	}
 }
 
+func isCoordinator(node string) bool { return strings.Contains(node, "://") }
+
 // checkUnstoredAnswer keeps stored: false from being a way around checkStorageBeforeAcceptance.
 func (c *checker) checkUnstoredAnswer(h *history, trigger *triggerEvent) {
 	c.Counts["trigger_unstored"]++
-	if latency := trigger.End - trigger.Start; latency < minUnstoredTime && !h.wasDeferred() {
+	if latency := trigger.End - trigger.Start; latency < minUnstoredTime && !h.wasDeferred() && h.deletion == nil { // A deletion can precede every read.
 		c.reportViolation(needlesslyUnstored, "trace %s: %s answered stored: false after %s, and no read shows a deferral", h.traceID, trigger.Node, latency)
 	}
 }
@@ -117,6 +132,9 @@ func (c *readChecker) reportRead(kind, format string, arguments ...any) {
 
 func (c *readChecker) checkRead() {
 	read := c.read
+	if read.Status == http.StatusNotFound && c.mayBeDeleted(read.End) {
+		return
+	}
 	if read.Final && read.Status != http.StatusNotFound && !read.isFinished() {
 		c.reportRead(unfinishedTrace, "status %d %q after the drain", read.Status, read.TraceStatus)
 	}
@@ -182,8 +200,8 @@ func (c *readChecker) wasResubmittedAfter(earlier *readEvent) bool {
 }
 
 func describeRead(read *readEvent) string {
-	return fmt.Sprintf("(status=%d %s revision=%d span_count=%d triggers=%v missing=%v)",
-		read.Status, read.TraceStatus, read.Revision, len(read.Spans), read.TriggerNames, read.Missing)
+	return fmt.Sprintf("(status=%d %s gap=%s revision=%d span_count=%d triggers=%v missing=%v)",
+		read.Status, read.TraceStatus, read.Gap, read.Revision, len(read.Spans), read.TriggerNames, read.Missing)
 }
 
 func containsAll[Element comparable](set, subset []Element) bool {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +29,12 @@ type clientConfig struct {
 	recordPath               string
 	coordinatorURLs          []string
 	agents                   []agentAddress
+	services                 []*service
 	readToken, triggerToken  string
+	adminToken               string
+	deletesTraces            bool
+	exportListener           net.Listener // Nil unless the cluster exports to this client.
+	stormPerSecond           uint
 	seed                     uint64
 	requestsPerSecond        uint
 	otlpShare                float64
@@ -50,6 +57,18 @@ type client struct {
 	http                     *http.Client
 	record                   *recordWriter
 	startTime                time.Time
+	traceIDs                 []string        // Of all requests, in their order.
+	isRequest                map[string]bool // Has the same IDs.
+}
+
+func newClient(config clientConfig) *client {
+	c := &client{clientConfig: config, isRequest: map[string]bool{}}
+	c.http = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+	for index := range uint64(c.duration.Seconds() * float64(c.requestsPerSecond)) {
+		traceID := newRequest(c, index).traceID.String()
+		c.traceIDs, c.isRequest[traceID] = append(c.traceIDs, traceID), true
+	}
+	return c
 }
 
 func (c *client) getElapsed() time.Duration { return time.Since(c.startTime) }
@@ -57,12 +76,11 @@ func (c *client) getElapsed() time.Duration { return time.Since(c.startTime) }
 func (c *client) isPastDrain() bool { return c.getElapsed() > c.duration+c.drainTimeout }
 
 // recordRun sends the load, waits for it to drain, reads every trace again from every coordinator and writes the record.
-func recordRun(ctx context.Context, config clientConfig) error {
-	c := &client{clientConfig: config, http: &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 256}}}
+func (c *client) recordRun(ctx context.Context) error {
 	defer c.http.CloseIdleConnections()
 	connectCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for index, address := range config.agents {
+	for index, address := range c.agents {
 		target := &agent{agentAddress: address, service: fmt.Sprint("service-", index/2)}
 		if err := c.fetchHostToken(connectCtx, target); err != nil {
 			return err
@@ -71,34 +89,54 @@ func recordRun(ctx context.Context, config clientConfig) error {
 		if address.socketPath == "" {
 			continue
 		}
-		// Faults cause connection errors. The record has their effects.
-		target.provider = sdk.NewProvider(sdk.WithSocketPath(address.socketPath), sdk.WithServiceName(target.service), sdk.WithErrorHandler(func(error) {}))
+		target.provider = connectLibrary(address.socketPath, target.service)
 		defer target.provider.Shutdown(ctx) //nolint:errcheck // Every trigger has its answer by then.
 		if err := target.provider.WaitUntilConnected(connectCtx); err != nil {
 			return fmt.Errorf("connect to socket %s: %w", address.socketPath, err)
 		}
 		c.libraryAgents = append(c.libraryAgents, target)
 	}
+	for _, started := range c.services {
+		index := slices.IndexFunc(c.libraryAgents, func(target *agent) bool { return target.host == started.hostName })
+		if index < 0 {
+			return fmt.Errorf("the host %s of a service is no agent with a socket", started.hostName)
+		}
+		started.host = c.libraryAgents[index]
+		if _, err := started.getProcess(); err != nil {
+			return err
+		}
+		defer started.stop()
+	}
 	var err error
-	if c.record, err = createRecord(config.recordPath); err != nil {
+	if c.record, err = createRecord(c.recordPath); err != nil {
 		return err
 	}
 	c.startTime = time.Now()
 	c.record.appendEvent(event{StartedAt: &c.startTime})
 	stopProbes := c.startProbes(ctx)
-	traceIDs := c.runRequests(ctx)
+	receiver, storm := c.startExportReceiver(), c.startStorm()
+	c.runRequests(ctx)
+	storm.sending.Wait()
 	for _, delay := range []time.Duration{0, feedReplayTime} {
 		time.Sleep(delay)
 		for _, target := range c.allAgents {
 			c.waitForPinRelease(ctx, target) // A late span is pinned until it is stored.
 		}
 	}
-	c.readFinalTraces(ctx, traceIDs)
+	judgments := c.readFinalTraces(ctx)
+	storm.recordOutcome(ctx)
+	c.searchFinalTraces(ctx)
+	receiver.stopWhenCurrent(judgments)
 	stopProbes()
 	for _, target := range c.allAgents {
 		c.record.appendEvent(event{Probe: c.waitForPinRelease(ctx, target)})
 	}
 	return c.record.Close()
+}
+
+// connectLibrary ignores the connection errors that faults cause. The record has their effects.
+func connectLibrary(socketPath, serviceName string) *sdk.Provider {
+	return sdk.NewProvider(sdk.WithSocketPath(socketPath), sdk.WithServiceName(serviceName), sdk.WithErrorHandler(func(error) {}))
 }
 
 func (c *client) startProbes(ctx context.Context) (stop func()) {
@@ -123,32 +161,37 @@ func (c *client) startProbes(ctx context.Context) (stop func()) {
 	}
 }
 
-// runRequests starts requests on a schedule that never waits for the cluster, and returns their trace IDs.
-func (c *client) runRequests(ctx context.Context) []string {
+// runRequests starts requests on a schedule that never waits for the cluster.
+func (c *client) runRequests(ctx context.Context) {
 	var requests sync.WaitGroup
 	requests.Go(func() { c.sendBackgroundSpans(ctx) })
-	traceIDs := make([]string, int(c.duration.Seconds()*float64(c.requestsPerSecond)))
-	for index := range traceIDs {
+	for index := range c.traceIDs {
 		time.Sleep(time.Duration(index)*time.Second/time.Duration(c.requestsPerSecond) - c.getElapsed())
 		r := newRequest(c, uint64(index))
-		traceIDs[index] = r.traceID.String()
 		requests.Go(func() { r.execute(ctx) })
 	}
 	requests.Wait()
-	return traceIDs
 }
 
-func (c *client) readFinalTraces(ctx context.Context, traceIDs []string) {
+// readFinalTraces returns the judgments of the finished traces.
+func (c *client) readFinalTraces(ctx context.Context) map[string]judgment {
+	var mutex sync.Mutex
+	judgments := map[string]judgment{}
 	// After the drain, one failed read cancels the others, which would each wait for their own timeout.
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(finalReadConcurrency)
-	for _, traceID := range traceIDs {
+	for _, traceID := range c.traceIDs {
 		for _, url := range c.coordinatorURLs {
 			readers.Go(func() error {
 				for ; ; time.Sleep(probeInterval) {
 					read := c.readTrace(ctx, url, traceID)
 					read.Final = read.isFinished() || read.Status == http.StatusNotFound || c.isPastDrain()
 					c.record.appendEvent(event{TraceID: traceID, Read: read})
+					if read.isFinished() {
+						mutex.Lock()
+						judgments[traceID] = read.getJudgment()
+						mutex.Unlock()
+					}
 					if read.Final && read.Error != "" {
 						return errors.New(read.Error)
 					} else if read.Final {
@@ -159,6 +202,7 @@ func (c *client) readFinalTraces(ctx context.Context, traceIDs []string) {
 		}
 	}
 	_ = readers.Wait() // The record has the error.
+	return judgments
 }
 
 // waitForPinRelease returns the first probe that shows a ready agent with no pin, or that follows the drain.

@@ -4,32 +4,43 @@ import (
 	"encoding/json"
 	"flag"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 )
 
 var (
-	faultSeed         = flag.Uint64("seed", 1, "selects the requests and the faults")
-	faultRate         = flag.Uint("rate", 40, "requests per second")
-	faultDuration     = flag.Duration("duration", 20*time.Second, "time in which requests and faults start, after 10 s in which only coordinators fail")
-	maxFaultTime      = flag.Duration("max-fault-time", 4*time.Second, "longest duration of one fault")
-	faultGap          = flag.Duration("fault-gap", time.Second, "time between two faults of one role")
-	otlpShare         = flag.Float64("otlp-share", defaultOTLPShare, "share of the requests that have stock SDKs or plug-ins")
-	backgroundRate    = flag.Uint("background-rate", 0, "bytes per second of untriggered spans for the first agent")
-	coordinatorCount  = flag.Int("coordinators", 3, "coordinator count; with more than 3, agents use gateways")
-	bufferBytes       = flag.Int64("buffer-bytes", 8e6, "buffer size of each agent")
-	spanClockOffset   = flag.Duration("span-clock-offset", 0, "error of the spans' timestamps")
-	hasPausedRestarts = flag.Bool("paused-restarts", false, "replace the agents' faults by restarts with an empty disk during a short pause of the other agents")
-	binaryPath        = flag.String("binary", "", "test this retrace executable instead of building one")
-	outputDirectory   = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
+	faultSeed          = flag.Uint64("seed", 1, "selects the requests and the faults")
+	faultRate          = flag.Uint("rate", 40, "requests per second")
+	faultDuration      = flag.Duration("duration", 20*time.Second, "time in which requests and faults start, after 10 s in which only coordinators fail")
+	maxFaultTime       = flag.Duration("max-fault-time", 4*time.Second, "longest duration of one fault")
+	faultGap           = flag.Duration("fault-gap", time.Second, "time between two faults of one role")
+	otlpShare          = flag.Float64("otlp-share", defaultOTLPShare, "share of the requests that have stock SDKs or plug-ins")
+	backgroundRate     = flag.Uint("background-rate", 0, "bytes per second of untriggered spans for the first agent")
+	coordinatorCount   = flag.Int("coordinators", 3, "coordinator count; with more than 3, agents use gateways")
+	bufferBytes        = flag.Int64("buffer-bytes", 8e6, "buffer size of each agent")
+	spanClockOffset    = flag.Duration("span-clock-offset", 0, "error of the spans' timestamps")
+	hasPausedRestarts  = flag.Bool("paused-restarts", false, "replace the agents' faults by restarts with an empty disk during a short pause of the other agents")
+	agentPattern       = flag.String("agent-faults", "", "`regexp` that selects the agents' faults by name")
+	coordinatorPattern = flag.String("coordinator-faults", "", "`regexp` that selects the coordinators' faults by name")
+	stormRate          = flag.Uint("storm-rate", 0, "further triggers per second")
+	syncDelay          = flag.Duration("sync-delay", 0, "longest added wait of each fsync of a coordinator while requests start, so that a small storm is deferred")
+	coordinatorCPUs    = flag.String("coordinator-cpus", "", "restrict the coordinators to these CPUs")
+	serviceLanguages   = flag.String("services", "go", "the services that are killed and stopped: some of go, python, node and java, with commas")
+	binaryPath         = flag.String("binary", "", "test this retrace executable instead of building one")
+	outputDirectory    = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
 )
 
 // agentFaultDelay is the time in which only coordinators fail. Once agents fail every few seconds, some host is always
@@ -139,12 +150,16 @@ func addPauseToRestart(restart fault, agents []*localcluster.Node) fault {
 	}}
 }
 
+func selectFaults(faults []fault, pattern string) []fault {
+	return slices.DeleteFunc(faults, func(candidate fault) bool { return !regexp.MustCompile(pattern).MatchString(candidate.name) })
+}
+
 // injectFaults applies one fault at a time to random nodes, and uses each kind before it repeats any. It returns the
 // faults that the checker cannot learn from its probes.
 func injectFaults(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, faults []fault, delay time.Duration) (declared []event) {
 	start := time.Now()
 	time.Sleep(delay)
-	for {
+	for len(faults) > 0 {
 		for _, index := range random.Perm(len(faults)) {
 			if time.Sleep(*faultGap); time.Since(start) > agentFaultDelay+*faultDuration {
 				return declared
@@ -165,6 +180,29 @@ func injectFaults(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, f
 			}
 		}
 	}
+	return nil
+}
+
+// delaySyncs stalls the disk of a coordinator again as soon as the waiting calls have passed.
+func delaySyncs(t *testing.T, node *localcluster.Node, duration time.Duration) {
+	for start := time.Now(); *syncDelay > 0 && time.Since(start) < duration; {
+		resume, err := node.StallDisk()
+		if !assert.NoError(t, err) {
+			return
+		}
+		time.Sleep(*syncDelay)
+		resume()
+	}
+}
+
+// saveRecord replaces a record, so that "promises check" needs no flag to repeat the verdict.
+func saveRecord(t *testing.T, path string, events []event) {
+	record, err := createRecord(path)
+	require.NoError(t, err)
+	for _, e := range events {
+		record.appendEvent(e)
+	}
+	require.NoError(t, record.Close())
 }
 
 func buildBinary(t *testing.T) string {
@@ -187,17 +225,21 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	if directory == "" {
 		directory = t.TempDir()
 	}
+	exportListener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer exportListener.Close()
+	binary := buildBinary(t)
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
-		Binary: buildBinary(t), DataDirectory: directory, HostNames: localcluster.GetHostNames(5),
-		BufferBytes: *bufferBytes, Coordinators: *coordinatorCount, Partitionable: true,
+		Binary: binary, DataDirectory: directory, HostNames: localcluster.GetHostNames(5),
+		BufferBytes: *bufferBytes, Coordinators: *coordinatorCount, Partitionable: true, StallableDisks: *syncDelay > 0, CoordinatorCPUList: *coordinatorCPUs,
+		CoordinatorFlags: []string{"--export-endpoint=http://" + exportListener.Addr().String()},
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer cluster.Close()
 	config := clientConfig{
 		recordPath: filepath.Join(directory, "record.jsonl.gz"), seed: *faultSeed, otlpShare: *otlpShare, backgroundBytesPerSecond: *backgroundRate,
 		requestsPerSecond: *faultRate, duration: agentFaultDelay + *faultDuration, drainTimeout: 2 * time.Minute, spanClockOffset: *spanClockOffset,
+		stormPerSecond: *stormRate, deletesTraces: true, exportListener: exportListener, services: buildServices(t, cluster.Agents),
 	}
 	for _, node := range cluster.Coordinators {
 		config.coordinatorURLs = append(config.coordinatorURLs, node.APIURL)
@@ -210,15 +252,25 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	agentFaults, coordinatorFaults := listFaults(t, cluster)
 	var declared [2][]event
 	injectors.Go(func() {
-		declared[0] = injectFaults(t, rand.New(rand.NewPCG(*faultSeed, 0)), cluster.Agents, agentFaults, agentFaultDelay)
+		declared[0] = injectFaults(t, rand.New(rand.NewPCG(*faultSeed, 0)), cluster.Agents, selectFaults(agentFaults, *agentPattern), agentFaultDelay)
 	})
 	injectors.Go(func() {
-		declared[1] = injectFaults(t, rand.New(rand.NewPCG(*faultSeed, 1)), cluster.Coordinators, coordinatorFaults, 0)
+		declared[1] = injectFaults(t, rand.New(rand.NewPCG(*faultSeed, 1)), cluster.Coordinators, selectFaults(coordinatorFaults, *coordinatorPattern), 0)
 	})
-	err = recordRun(t.Context(), config)
-	if injectors.Wait(); err != nil {
-		t.Fatal(err)
+	injectors.Go(func() { injectServiceFaults(t, rand.New(rand.NewPCG(*faultSeed, 2)), config.services, config.duration) })
+	for _, node := range cluster.Coordinators {
+		injectors.Go(func() { delaySyncs(t, node, config.duration) })
 	}
+	var backups []backup
+	injectors.Go(func() {
+		time.Sleep(config.duration * 2 / 3)
+		backups = append(backups, createBackup(t, binary, cluster, filepath.Join(directory, "backup-during-faults")))
+	})
+	recorder := newClient(config)
+	err = recorder.recordRun(t.Context())
+	injectors.Wait()
+	require.NoError(t, err)
+	backups = append(backups, createBackup(t, binary, cluster, filepath.Join(directory, "backup-after-drain")))
 
 	for _, node := range slices.Concat(cluster.Coordinators, cluster.Agents) {
 		checkRunning(t, node)
@@ -229,10 +281,13 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 		t.Errorf("expected a peak_rss_bytes of at most %.0f, actual %d", limit, peakBytes)
 	}
 	events, err := readRecord(config.recordPath)
-	if err != nil {
-		t.Fatal(err)
+	require.NoError(t, err)
+	events = slices.Concat(events, declared[0], declared[1])
+	for _, created := range backups {
+		events = append(events, readBackup(t, binary, recorder, created)...)
 	}
-	result := checkRecord(slices.Concat(events, declared[0], declared[1]))
+	saveRecord(t, config.recordPath, events)
+	result := checkRecord(events)
 	text, _ := json.MarshalIndent(result, "", "  ")
 	if t.Logf("%s", text); len(result.Violations) > 0 {
 		t.Errorf("seed %d: expected no violation, actual %d kinds", *faultSeed, len(result.Violations))

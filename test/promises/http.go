@@ -16,28 +16,31 @@ import (
 // requestTimeout exceeds maxAnswerTime, so that a late answer is recorded as late.
 const requestTimeout = 15 * time.Second
 
-// sendRequest performs a GET, or a POST if body is not nil. It never retries.
-func (c *client) sendRequest(ctx context.Context, node, url, token, contentType string, body []byte) (exchange, []byte) {
+func (c *client) sendGet(ctx context.Context, node, url, token string) (exchange, []byte) {
+	return c.sendRequest(ctx, node, http.MethodGet, url, token, "", nil)
+}
+
+// sendRequest never retries.
+func (c *client) sendRequest(ctx context.Context, node, method, url, token, contentType string, body []byte) (exchange, []byte) {
 	result := exchange{Node: node, Start: c.getElapsed()}
-	status, content, err := c.fetchResponse(ctx, url, token, contentType, body)
+	status, content, err := c.fetchResponse(ctx, method, url, token, contentType, body)
 	result.End = c.getElapsed()
 	if err != nil {
 		result.Error = err.Error()
 		return result, nil
 	}
-	if result.Status = status; status > http.StatusNotFound {
+	if result.Status = status; status > http.StatusNotFound || status == http.StatusBadRequest {
 		result.Error = string(content)
 	}
 	return result, content
 }
 
-func (c *client) fetchResponse(ctx context.Context, url, token, contentType string, body []byte) (int, []byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, bytes.NewReader(body))
+func (c *client) fetchResponse(ctx context.Context, method, url, token, contentType string, body []byte) (int, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return 0, nil, err
 	}
 	if body != nil {
-		request.Method = http.MethodPost
 		request.Header.Set("Content-Type", contentType)
 	}
 	if token != "" {
@@ -54,7 +57,7 @@ func (c *client) fetchResponse(ctx context.Context, url, token, contentType stri
 
 func (c *client) postTrigger(ctx context.Context, node, url, traceID, name string) *triggerEvent {
 	body := fmt.Appendf(nil, `{"trace_id": %q, "name": %q}`, traceID, name)
-	result, content := c.sendRequest(ctx, node, url+"/api/v1/triggers", c.triggerToken, "application/json", body)
+	result, content := c.sendRequest(ctx, node, http.MethodPost, url+"/api/v1/triggers", c.triggerToken, "application/json", body)
 	// An answer that does not say stored: false is held to the stronger promise.
 	answer := struct{ Stored bool }{Stored: true}
 	_ = json.Unmarshal(content, &answer)
@@ -109,6 +112,9 @@ type spanContent struct {
 }
 
 func (content spanContent) computeDigest(service, payload string) span {
+	if strings.HasPrefix(content.Name, serviceSpanPrefix) {
+		content.StartTimeUnixNano, content.EndTimeUnixNano = 0, 0
+	}
 	return span{ID: content.SpanID, Digest: crc32.ChecksumIEEE(fmt.Appendln(nil, content, service, payload))}
 }
 
@@ -119,7 +125,7 @@ func (c *client) readTrace(ctx context.Context, url, traceID string) *readEvent 
 	if traceID[0] < '8' {
 		path += "?promote=false"
 	}
-	result, content := c.sendRequest(ctx, url, url+path, c.readToken, "", nil)
+	result, content := c.sendGet(ctx, url, url+path, c.readToken)
 	read := &readEvent{exchange: result}
 	if read.Status != http.StatusOK {
 		return read
@@ -136,6 +142,9 @@ func (c *client) readTrace(ctx context.Context, url, traceID string) *readEvent 
 	}
 	for _, trigger := range trace.Triggers {
 		read.TriggerNames = append(read.TriggerNames, trigger.Name)
+		if read.acceptedAt.IsZero() || trigger.AcceptedAt.Before(read.acceptedAt) {
+			read.acceptedAt = trigger.AcceptedAt
+		}
 	}
 	for _, resource := range trace.ResourceSpans {
 		service := resource.Resource.Attributes.getValue(serviceKey)
@@ -151,7 +160,7 @@ func (c *client) readTrace(ctx context.Context, url, traceID string) *readEvent 
 func (c *client) fetchHostToken(ctx context.Context, target *agent) error {
 	for ; ; time.Sleep(probeInterval) {
 		var propagation struct{ Token string }
-		result, content := c.sendRequest(ctx, target.host, target.url+"/api/v1/propagation", c.triggerToken, "", nil)
+		result, content := c.sendGet(ctx, target.host, target.url+"/api/v1/propagation", c.triggerToken)
 		if json.Unmarshal(content, &propagation) == nil && propagation.Token != "" {
 			target.hostToken = propagation.Token
 			return nil
@@ -163,12 +172,12 @@ func (c *client) fetchHostToken(ctx context.Context, target *agent) error {
 }
 
 func (c *client) probeCoordinator(ctx context.Context, url string) *probeEvent {
-	result, _ := c.sendRequest(ctx, url, url+"/healthz", "", "", nil)
+	result, _ := c.sendGet(ctx, url, url+"/healthz", "")
 	return &probeEvent{exchange: result}
 }
 
 func (c *client) probeAgent(ctx context.Context, target *agent) *probeEvent {
-	result, content := c.sendRequest(ctx, target.host, target.url+"/api/v1/status", c.triggerToken, "", nil)
+	result, content := c.sendGet(ctx, target.host, target.url+"/api/v1/status", c.triggerToken)
 	probe := &probeEvent{exchange: result}
 	if probe.Status != http.StatusOK {
 		return probe
@@ -177,10 +186,10 @@ func (c *client) probeAgent(ctx context.Context, target *agent) *probeEvent {
 		probe.Status, probe.Error = 0, err.Error()
 		return probe
 	}
-	_, metrics := c.sendRequest(ctx, target.host, target.url+"/metrics", c.triggerToken, "", nil)
+	_, metrics := c.sendGet(ctx, target.host, target.url+"/metrics", c.triggerToken)
 	probe.RSSBytes = parseMetric(string(metrics), "process_resident_memory_bytes")
 	probe.ProcessStart = parseMetric(string(metrics), "process_start_time_seconds")
-	readiness, _ := c.sendRequest(ctx, target.host, target.url+"/readyz", "", "", nil)
+	readiness, _ := c.sendGet(ctx, target.host, target.url+"/readyz", "")
 	probe.Ready, probe.End = readiness.Status == http.StatusOK, readiness.End
 	return probe
 }

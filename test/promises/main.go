@@ -16,6 +16,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"time"
@@ -59,7 +60,21 @@ func runRecordCommand(arguments []string) error {
 		config.agents = append(config.agents, agentAddress{host: host, url: url, socketPath: socketPath})
 		return nil
 	})
-	for name, token := range map[string]*string{"read": &config.readToken, "trigger": &config.triggerToken} {
+	flags.UintVar(&config.stormPerSecond, "storm-rate", 0, "further triggers per second, each of a trace with one span, so that the cluster defers some")
+	flags.BoolVar(&config.deletesTraces, "delete", false, "delete some of the traces while they are collected")
+	flags.Func("export-address", "`HOST:PORT` on which to receive the cluster's OTLP/HTTP export", func(address string) (err error) {
+		config.exportListener, err = net.Listen("tcp", address)
+		return err
+	})
+	flags.Func("service", "`HOST,COMMAND` of a program in test/plugins/testdata that serves calls on the queue of that agent (repeatable)", func(value string) error {
+		host, command, found := strings.Cut(value, ",")
+		if !found {
+			return errors.New("expected HOST,COMMAND")
+		}
+		config.services = append(config.services, &service{hostName: host, arguments: []string{"sh", "-c", "exec " + command}})
+		return nil
+	})
+	for name, token := range map[string]*string{"read": &config.readToken, "trigger": &config.triggerToken, "admin": &config.adminToken} {
 		flags.Func(name+"-token-file", "`path` of the "+name+" token", func(path string) error {
 			content, err := os.ReadFile(path)
 			*token, _, _ = strings.Cut(string(content), "\n")
@@ -72,7 +87,7 @@ func runRecordCommand(arguments []string) error {
 	if len(config.agents) == 0 || len(config.coordinatorURLs) == 0 {
 		return errors.New("record requires at least one --agent and one --coordinator")
 	}
-	return recordRun(context.Background(), config)
+	return newClient(config).recordRun(context.Background())
 }
 
 func runCheckCommand(arguments []string) error {

@@ -18,6 +18,14 @@ type event struct {
 	Trigger *triggerEvent `json:"trigger,omitempty"`
 	Read    *readEvent    `json:"read,omitempty"`
 	Probe   *probeEvent   `json:"probe,omitempty"`
+	// Deletion lasts from the first attempt to the one that succeeded.
+	Deletion *exchange    `json:"deletion,omitempty"`
+	Search   *searchEvent `json:"search,omitempty"`
+	Export   *exportEvent `json:"export,omitempty"`
+	Backup   *backupEvent `json:"backup,omitempty"`
+	Storm    *stormEvent  `json:"storm,omitempty"`
+	// ExportEnd is the time at which the client stopped receiving the export.
+	ExportEnd *time.Duration `json:"export_end_ns,omitempty"`
 	// StartedAt is the wall time at which the client's monotonic clock was zero.
 	StartedAt *time.Time     `json:"started_at,omitempty"`
 	Fault     *declaredFault `json:"fault,omitempty"`
@@ -44,7 +52,10 @@ const (
 	inputLibrary input = "library"
 	inputPlugin  input = "plugin"
 	inputStock   input = "stock"
+	inputService input = "service"
 )
+
+func (i input) usesQueue() bool { return i == inputLibrary || i == inputService }
 
 // writeEvent is the submission of spans to one host. Status 200 means that the host has them.
 type writeEvent struct {
@@ -53,8 +64,10 @@ type writeEvent struct {
 	RequestStart time.Duration `json:"request_start_ns"`
 	VisitEnd     time.Duration `json:"visit_end_ns"`
 	// Unreferenced says that the other records of the trace may have no gap without these spans.
-	Unreferenced bool   `json:"unreferenced,omitempty"`
-	Spans        []span `json:"spans"`
+	Unreferenced bool `json:"unreferenced,omitempty"`
+	// MayNotHaveStarted says that the service was killed before it had confirmed the start of the span.
+	MayNotHaveStarted bool   `json:"may_not_have_started,omitempty"`
+	Spans             []span `json:"spans"`
 }
 
 // triggerEvent is one trigger. Its name is unique within the trace, so a read shows which triggers were recorded.
@@ -79,6 +92,56 @@ type readEvent struct {
 	Evidence     string        `json:"evidence,omitempty"`
 	LateWindow   time.Duration `json:"late_window_ns,omitempty"` // From the first acceptance to watched_until.
 	Spans        []span        `json:"spans,omitempty"`
+
+	acceptedAt time.Time // Of the first trigger, on the cluster's clock.
+}
+
+// judgment is what a read, a search, the export and a backup must agree on.
+type judgment struct {
+	TraceStatus string `json:"status,omitempty"`
+	Gap         string `json:"gap,omitempty"`
+}
+
+func (read *readEvent) getJudgment() judgment { return judgment{read.TraceStatus, read.Gap} }
+
+// searchEvent is one search with all its pages. One with a trace ID covers only the time of that trace's first trigger.
+type searchEvent struct {
+	exchange
+	Query string `json:"query"`
+	// Filter has the values that Query selects. An empty one selects all.
+	Filter judgment `json:"filter"`
+	// NeedsSpan says that Query selects no trace without a span.
+	NeedsSpan bool `json:"needs_span,omitempty"`
+	// Results has the traces of this client's requests.
+	Results []searchResult `json:"results,omitempty"`
+}
+
+type searchResult struct {
+	judgment
+	TraceID   string `json:"trace_id"`
+	SpanCount int    `json:"span_count"`
+}
+
+// exportEvent is one resource of a request of the OTLP export.
+type exportEvent struct {
+	judgment
+	ReceivedAt time.Duration `json:"received_at_ns"`
+	FinishedAt time.Time     `json:"finished_at"`
+	Spans      []span        `json:"spans,omitempty"`
+}
+
+// backupEvent is a read from an empty cluster into which a backup was restored. Its times are those of the backup.
+type backupEvent struct{ readEvent }
+
+// stormEvent counts the triggers of the storm, whose traces have no events of their own.
+type stormEvent struct {
+	AcceptedCount int `json:"accepted_count"`
+	UnstoredCount int `json:"unstored_count"`
+	FailedCount   int `json:"failed_count"`
+	// The final search lacks the accepted traces AbsentIDs, has EmptyIDs with no span and no gap, and has UnfinishedIDs with no status.
+	AbsentIDs     []string `json:"absent_ids,omitempty"`
+	EmptyIDs      []string `json:"empty_ids,omitempty"`
+	UnfinishedIDs []string `json:"unfinished_ids,omitempty"`
 }
 
 func (read *readEvent) isFinished() bool {

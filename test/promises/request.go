@@ -27,6 +27,8 @@ const (
 	maxRepeatDelay       = 10 * time.Second
 	maxReopenDelay       = 30 * time.Second
 	maxReopenCount       = 3
+	maxDeletionDelay     = 8 * time.Second
+	maxSearchDelay       = 20 * time.Second
 	maxPollInterval      = time.Second
 
 	untriggeredProbability  = 0.1
@@ -38,6 +40,10 @@ const (
 	unrecordedProbability   = 0.1 // Only traceparent passes.
 	redeliveryProbability   = 0.3 // Of an indirect call.
 	slowVisitProbability    = 0.1
+	serviceProbability      = 0.15 // Of a callee, if the client has services.
+	deletionProbability     = 0.03
+	searchProbability       = 0.3
+	stormNameProbability    = 0.6 // Of the first trigger, if the client sends a storm.
 	largePayloadProbability = 0.002
 	// delayedExportProbability is that of an OTLP request with batching exporters, and then of a delay of each export.
 	delayedExportProbability = 0.7
@@ -56,6 +62,8 @@ type request struct {
 	triggerEarly  bool
 	delaysExports bool
 	exports       sync.WaitGroup
+	// isDeleting is set before the first attempt of a deletion.
+	isDeleting atomic.Bool
 }
 
 func newRequest(c *client, index uint64) *request {
@@ -101,7 +109,10 @@ func (r *request) execute(ctx context.Context) {
 	root := r.drawVisit()
 	rootID := r.runVisit(ctx, root)
 	if isTriggered && !r.triggerEarly {
-		r.startTrigger(ctx, "ended")
+		r.startTrigger(ctx, r.drawFirstName("ended"))
+	}
+	if isTriggered {
+		defer r.startReaders(ctx).Wait()
 	}
 	if isTriggered && r.drawBool(repeatProbability) {
 		time.Sleep(r.drawDuration(maxRepeatDelay) >> r.random.IntN(12))
@@ -115,6 +126,58 @@ func (r *request) execute(ctx context.Context) {
 	}
 	if r.drawBool(reopenProbability) {
 		r.reopenTrace(ctx, rootID)
+	}
+}
+
+// drawFirstName lets a share of the requests be deferred with the storm, because a rare name hardly ever is.
+func (r *request) drawFirstName(name string) string {
+	if r.stormPerSecond > 0 && r.drawBool(stormNameProbability) {
+		return stormName
+	}
+	return name
+}
+
+// startReaders searches for the trace and deletes it, each with some probability. It has its own random numbers, so
+// that the visits and triggers of a seed do not depend on it.
+func (r *request) startReaders(ctx context.Context) *sync.WaitGroup {
+	var readers sync.WaitGroup
+	random := rand.New(rand.NewPCG(r.seed, binary.LittleEndian.Uint64(r.traceID[:])))
+	drawDelay := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
+	deletionDelay, searchDelay := drawDelay(maxDeletionDelay)>>random.IntN(8), drawDelay(maxSearchDelay)
+	coordinatorIndex, variant := random.IntN(len(r.coordinatorURLs)), random.Int()
+	if random.Float64() < deletionProbability && r.deletesTraces {
+		readers.Go(func() {
+			time.Sleep(deletionDelay)
+			r.deleteTrace(ctx, coordinatorIndex)
+		})
+	}
+	if random.Float64() < searchProbability && r.getElapsed()+searchDelay < r.duration {
+		readers.Go(func() {
+			time.Sleep(searchDelay)
+			r.searchBetweenReads(ctx, coordinatorIndex, variant)
+		})
+	}
+	return &readers
+}
+
+func (c *client) getCoordinatorURL(index int) string {
+	return c.coordinatorURLs[index%len(c.coordinatorURLs)]
+}
+
+// deleteTrace asks the coordinators in turn until one has confirmed the deletion.
+func (r *request) deleteTrace(ctx context.Context, coordinatorIndex int) {
+	r.isDeleting.Store(true)
+	start := r.getElapsed()
+	for ; ; time.Sleep(maxPollInterval) {
+		coordinatorIndex++
+		url := r.getCoordinatorURL(coordinatorIndex)
+		result, _ := r.sendRequest(ctx, url, http.MethodDelete, url+"/api/v1/traces/"+r.traceID.String(), r.adminToken, "", nil)
+		if result.Status == http.StatusNoContent || r.isPastDrain() {
+			result.Start = start
+			r.record.appendEvent(event{TraceID: r.traceID.String(), Deletion: &result})
+			r.recordRead(ctx, r.getCoordinatorURL(coordinatorIndex+1))
+			return
+		}
 	}
 }
 
@@ -146,7 +209,8 @@ func (r *request) runLateVisit(ctx context.Context, late *visit, parentID []byte
 func (r *request) pollUntilFinished(ctx context.Context, coordinatorIndex int) {
 	for interval := 20 * time.Millisecond; !r.isPastDrain(); interval = min(2*interval, maxPollInterval) {
 		time.Sleep(interval)
-		if coordinatorIndex++; r.recordRead(ctx, r.coordinatorURLs[coordinatorIndex%len(r.coordinatorURLs)]).isFinished() {
+		coordinatorIndex++
+		if read := r.recordRead(ctx, r.getCoordinatorURL(coordinatorIndex)); read.isFinished() || read.Status == http.StatusNotFound && r.isDeleting.Load() {
 			return
 		}
 	}

@@ -19,6 +19,7 @@ import (
 type visit struct {
 	host, caller   *agent
 	input          input
+	service        *service        // Set for inputService.
 	inbound        sdk.CallContext // CallID is zero without a breadcrumb.
 	depth          int
 	isUnreferenced bool
@@ -48,7 +49,7 @@ func (r *request) runVisit(ctx context.Context, v *visit) []byte {
 		v.recording = v.host.provider.StartVisit(v.inbound)
 	}
 	if v.depth == 0 && r.triggerEarly {
-		r.startTrigger(ctx, "running")
+		r.startTrigger(ctx, r.drawFirstName("running"))
 	}
 	if r.drawBool(slowVisitProbability) {
 		time.Sleep(r.drawDuration(maxVisitDelay))
@@ -69,11 +70,15 @@ func (r *request) runVisit(ctx context.Context, v *visit) []byte {
 
 func (r *request) runCall(ctx context.Context, caller *visit) {
 	callee := r.drawVisit()
+	if len(r.services) > 0 && r.drawBool(serviceProbability) {
+		drawn := drawElement(r.random, r.services)
+		callee = &visit{host: drawn.host, input: inputService, service: drawn}
+	}
 	callee.caller, callee.depth, callee.isUnreferenced = caller.host, caller.depth+1, caller.isUnreferenced
 	callee.inbound = sdk.CallContext{TraceID: r.traceID, ParentSpanID: [8]byte(caller.spans[0].SpanId)}
 	if r.drawBool(unrecordedProbability) {
 		callee.isUnreferenced = true
-		r.runVisit(ctx, callee)
+		r.runCallee(ctx, callee)
 		return
 	}
 	clientSpan := r.startSpan(tracepb.Span_SPAN_KIND_CLIENT, caller.spans[0].SpanId)
@@ -95,7 +100,19 @@ func (r *request) runCall(ctx context.Context, caller *visit) {
 			r.runVisit(ctx, other)
 		}
 	}
+	r.runCallee(ctx, callee)
+}
+
+func (r *request) runCallee(ctx context.Context, callee *visit) {
+	if callee.input == inputService {
+		r.runServiceVisit(callee)
+		return
+	}
 	r.runVisit(ctx, callee)
+}
+
+func (v *visit) formatBreadcrumb() string {
+	return fmt.Sprintf("2:%x:%016x:%s", v.inbound.ParentSpanID, uint64(v.inbound.CallID), v.caller.hostToken)
 }
 
 // buildMarker returns the records of docs/formats/counted-visits.md. Each visit is a process that sends one request.
@@ -105,7 +122,7 @@ func (v *visit) buildMarker() *tracepb.ScopeSpans {
 		parent = hex.EncodeToString(server.ParentSpanId)
 	}
 	if v.inbound.CallID != 0 {
-		breadcrumb = fmt.Sprintf(" 2:%s:%016x:%s", parent, uint64(v.inbound.CallID), v.caller.hostToken)
+		breadcrumb = " " + v.formatBreadcrumb()
 	}
 	fields := fmt.Sprintf("%x %x %s 2", server.TraceId, server.SpanId, parent)
 	records := fmt.Sprintf("H 1 %x 1\nS %s%s\n", server.SpanId, fields, breadcrumb)
@@ -182,18 +199,31 @@ func (c *client) postSpans(ctx context.Context, host *agent, scopes ...*tracepb.
 		Resource:   &resourcepb.Resource{Attributes: newAttributes(serviceKey, host.service)},
 		ScopeSpans: scopes,
 	}}})
-	result, _ := c.sendRequest(ctx, host.host, host.url+"/v1/traces", c.triggerToken, "application/x-protobuf", body)
+	result, _ := c.sendRequest(ctx, host.host, http.MethodPost, host.url+"/v1/traces", c.triggerToken, "application/x-protobuf", body)
 	return result
 }
 
 func (r *request) recordWrite(v *visit, write *writeEvent) {
 	write.Input, write.Unreferenced, write.RequestStart, write.VisitEnd = v.input, v.isUnreferenced, r.start, v.endTime
 	for _, sent := range v.spans {
-		content := spanContent{
-			TraceID: r.traceID.String(), SpanID: hex.EncodeToString(sent.SpanId), ParentSpanID: hex.EncodeToString(sent.ParentSpanId),
-			Name: sent.Name, Kind: int(sent.Kind), StartTimeUnixNano: sent.StartTimeUnixNano, EndTimeUnixNano: sent.EndTimeUnixNano,
-		}
-		write.Spans = append(write.Spans, content.computeDigest(v.host.service, sent.Attributes[0].Value.GetStringValue()))
+		write.Spans = append(write.Spans, computeSpanDigest(v.host.service, sent))
 	}
 	r.record.appendEvent(event{TraceID: r.traceID.String(), Write: write})
+}
+
+func computeSpanDigest(service string, encoded *tracepb.Span) span {
+	content := spanContent{
+		TraceID: hex.EncodeToString(encoded.TraceId), SpanID: hex.EncodeToString(encoded.SpanId), ParentSpanID: hex.EncodeToString(encoded.ParentSpanId),
+		Name: encoded.Name, Kind: int(encoded.Kind), StartTimeUnixNano: encoded.StartTimeUnixNano, EndTimeUnixNano: encoded.EndTimeUnixNano,
+	}
+	return content.computeDigest(service, getAttribute(encoded.Attributes, payloadKey))
+}
+
+func getAttribute(attributes []*commonpb.KeyValue, key string) string {
+	for _, attribute := range attributes {
+		if attribute.Key == key {
+			return attribute.Value.GetStringValue()
+		}
+	}
+	return ""
 }
