@@ -16,12 +16,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/localcluster/testserver"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/settings"
@@ -36,21 +38,29 @@ type backlogFleet struct {
 	statusFleet
 	// resumeWrites lets the backlog drain.
 	resumeWrites func()
+	// writeDelay is the time.Duration that each write waits from then on.
+	writeDelay *atomic.Int64
 }
 
 func startBacklogFleet(t *testing.T, endpoint *url.URL, coordinatorFlags ...string) backlogFleet {
+	return startBacklogFleetWithOptions(t, endpoint, localcluster.Options{CoordinatorFlags: coordinatorFlags})
+}
+
+func startBacklogFleetWithOptions(t *testing.T, endpoint *url.URL, options localcluster.Options) backlogFleet {
 	var isStalled atomic.Bool
+	var writeDelay atomic.Int64
 	resumed, proxy := make(chan struct{}), httputil.NewSingleHostReverseProxy(endpoint)
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	bucket := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if isStalled.Load() && request.Method == http.MethodPut {
 			<-resumed
+			time.Sleep(time.Duration(writeDelay.Load()))
 		}
 		proxy.ServeHTTP(writer, request)
 	}))
 	t.Cleanup(bucket.Close)
-	coordinatorFlags = slices.Concat(listS3Flags(bucket.URL), []string{"--s3-prefix=" + rand.Text()}, coordinatorFlags)
-	fleet := backlogFleet{startStatusFleet(t, coordinatorFlags...), sync.OnceFunc(func() { close(resumed) })}
+	options.CoordinatorFlags = slices.Concat(listS3Flags(bucket.URL), []string{"--s3-prefix=" + rand.Text()}, options.CoordinatorFlags)
+	fleet := backlogFleet{startStatusFleetWithOptions(t, options), sync.OnceFunc(func() { close(resumed) }), &writeDelay}
 	t.Cleanup(fleet.resumeWrites)
 	isStalled.Store(true)
 	// The first name fills the least window of 4,096. The second is lighter, so it gets further credit.
@@ -108,11 +118,19 @@ func (f backlogFleet) waitForNoPins(t *testing.T) {
 	}
 }
 
-func TestDeferral(t *testing.T) {
+// runBacklogCases runs the cases concurrently, each with the endpoint of one S3 server.
+func runBacklogCases(t *testing.T, cases map[string]func(*testing.T, *url.URL)) {
 	t.Parallel()
 	endpoint := testserver.StartS3(t).EndpointURL()
 	var running sync.WaitGroup
-	for name, runCase := range map[string]func(*testing.T, *url.URL){
+	for name, runCase := range cases {
+		running.Go(func() { t.Run(name, func(t *testing.T) { runCase(t, endpoint) }) })
+	}
+	running.Wait()
+}
+
+func TestDeferral(t *testing.T) {
+	runBacklogCases(t, map[string]func(*testing.T, *url.URL){
 		"wrap, upgrade and restart": testDeferredTraceOutlastsWrapUpgradeAndRestart,
 		"host crashes and expires":  testDeferredTraceListsAnExpiredHost,
 		"late span":                 testLateSpanOfADeferredTrace,
@@ -121,10 +139,7 @@ func TestDeferral(t *testing.T) {
 		"deletion and redaction":    testDeletionAndRedactionOfDeferredTraces,
 		"backup and read":           testBackupAndReadOfDeferredTraces,
 		"max_deferral of zero":      testMaxDeferralOfZeroRefuses,
-	} {
-		running.Go(func() { t.Run(name, func(t *testing.T) { runCase(t, endpoint) }) })
-	}
-	running.Wait()
+	})
 }
 
 func testDeferredTraceOutlastsWrapUpgradeAndRestart(t *testing.T, endpoint *url.URL) {

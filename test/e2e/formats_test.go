@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -123,6 +124,19 @@ func TestCoordinatorDirectoryOfVersion3Opens(t *testing.T) {
 	checkCoordinatorFixture(t, "coordinator-v3.zip")
 }
 
+// isUnverified applies to the entries of the fixtures, in which every other reason comes from a record.
+func isUnverified(missing client.Missing) bool { return missing.Reason == "unreachable" }
+
+func deriveGap(trace *client.Trace) string {
+	switch {
+	case trace.HasConfirmedLoss():
+		return "confirmed"
+	case slices.ContainsFunc(trace.Missing, func(missing client.Missing) bool { return !isUnverified(missing) }):
+		return "suspected"
+	}
+	return "none"
+}
+
 func checkCoordinatorFixture(t *testing.T, archiveName string) {
 	t.Parallel()
 	directory := testutil.ExtractFixture(t, "../../testdata/formats/"+archiveName, writeCoordinatorDirectory)
@@ -135,8 +149,12 @@ func checkCoordinatorFixture(t *testing.T, archiveName string) {
 	require.NoError(t, err)
 	require.Len(t, status.Hosts, 3)
 	page := searchPayment(t, api)
-	for index := range page.Traces {
-		page.Traces[index].Gap = "" // The fixtures are older than this field.
+	gaps := map[client.TraceID]string{} // The fixtures are older than this field.
+	for _, stored := range slices.Concat(expected.Finished, expected.Pending) {
+		gaps[stored.TraceID] = deriveGap(stored)
+	}
+	for index, summary := range expected.Page.Traces {
+		expected.Page.Traces[index].Gap = gaps[summary.TraceID]
 	}
 	require.Equal(t, expected.Page.Traces, page.Traces)
 	require.Empty(t, page.NextPageToken)
@@ -147,9 +165,9 @@ func checkCoordinatorFixture(t *testing.T, archiveName string) {
 		if actual.ResourceSpans = finished.ResourceSpans; finished.FirstFinishedAt.IsZero() { // Version 1 lacked these fields.
 			actual.RootService, actual.RootName, actual.DurationMS, actual.SpanHosts, actual.FirstFinishedAt = "", "", 0, nil, time.Time{}
 		}
-		actual.Gap = ""
-		for index := range actual.Missing {
-			actual.Missing[index].Unverified = false
+		finished.Gap = gaps[finished.TraceID]
+		for index, missing := range finished.Missing {
+			finished.Missing[index].Unverified = isUnverified(missing)
 		}
 		require.Equal(t, finished, actual)
 	}

@@ -32,9 +32,12 @@ func runCasesConcurrently(t *testing.T, cases map[string]func(*testing.T)) {
 type statusFleet struct{ *localcluster.Cluster }
 
 func startStatusFleet(t *testing.T, coordinatorFlags ...string) statusFleet {
-	return statusFleet{startCluster(t, localcluster.Options{
-		Coordinators: 1, Shards: 1, HostNames: localcluster.GetHostNames(3), CoordinatorFlags: coordinatorFlags, Partitionable: true,
-	})}
+	return startStatusFleetWithOptions(t, localcluster.Options{CoordinatorFlags: coordinatorFlags})
+}
+
+func startStatusFleetWithOptions(t *testing.T, options localcluster.Options) statusFleet {
+	options.Coordinators, options.Shards, options.HostNames, options.Partitionable = 1, 1, localcluster.GetHostNames(3), true
+	return statusFleet{startCluster(t, options)}
 }
 
 // startStockFleet returns a fleet on each host of which a stock SDK has exported.

@@ -104,12 +104,13 @@ type history struct {
 
 type checker struct {
 	verdict
-	probes     map[string][]*probeEvent // By node, in time order.
-	faults     []*declaredFault
-	stockHosts map[string]bool // The hosts to which a stock SDK sent spans.
-	startedAt  time.Time
-	listings   []listing
-	hasExport  bool
+	probes        map[string][]*probeEvent // By node, in time order.
+	faults        []*declaredFault
+	stockHosts    map[string]bool // The hosts to which a stock SDK sent spans.
+	startedAt     time.Time
+	failedExports []*writeEvent
+	listings      []listing
+	hasExport     bool
 }
 
 func (c *checker) reportViolation(kind, format string, arguments ...any) {
@@ -147,6 +148,9 @@ func checkRecord(events []event) verdict {
 			c.reportViolation(unusableRecord, "an event has no trace_id")
 		case e.Write != nil:
 			h.writes = append(h.writes, e.Write)
+			if e.Write.Status != http.StatusOK && !e.Write.Input.usesQueue() {
+				c.failedExports = append(c.failedExports, e.Write)
+			}
 			c.stockHosts[e.Write.Node] = c.stockHosts[e.Write.Node] || e.Write.Input == inputStock
 		case e.Trigger != nil:
 			h.triggers = append(h.triggers, e.Trigger)

@@ -39,7 +39,7 @@ func (c *checker) getHistory(host string, at time.Duration) time.Duration {
 }
 
 // hasFaultBeforeOverwrite reports whether the host itself failed before its ring overwrote the write, or
-// before a deferred trace had a status, until which the host may have kept the only copy.
+// lost its buffer before a deferred trace had a status, until which its pin may have been the only copy.
 // Coordinators that are unreachable excuse nothing, so the readiness of the agent does not count.
 func (c *readChecker) hasFaultBeforeOverwrite(write *writeEvent, trigger *triggerEvent) bool {
 	start, end := write.Start-maxReconnectTime, c.read.End
@@ -49,24 +49,43 @@ func (c *readChecker) hasFaultBeforeOverwrite(write *writeEvent, trigger *trigge
 			break
 		}
 	}
-	if index := slices.IndexFunc(c.reads, (*readEvent).isFinished); index >= 0 && c.wasDeferred() {
-		end = max(end, c.reads[index].End)
+	if index := slices.IndexFunc(c.reads, (*readEvent).isFinished); index >= 0 && c.wasDeferred() && c.hasNewBuffer(write.Node, start, c.reads[index].End) {
+		return true
 	}
-	probes := c.getProbes(write.Node, start, end)
+	return c.hasFailed(write.Node, start, end) || c.wasInterrupted(write.Node, start, end)
+}
+
+// hasFailed reports whether the probes show that an agent was down, paused or restarted, other than in an upgrade.
+func (c *checker) hasFailed(host string, start, end time.Duration) bool {
+	probes := c.getProbes(host, start, end)
 	for index, probe := range probes {
 		previous := probes[max(index-1, 0)]
-		isRestarted := probe.ProcessStart != previous.ProcessStart && !c.hasDeclaredFault(write.Node, previous.Start, probe.End, faultUpgrade)
+		isRestarted := probe.ProcessStart != previous.ProcessStart && !c.hasDeclaredFault(host, previous.Start, probe.End, faultUpgrade)
 		if probe.isUnanswered() || isRestarted || probe.Incarnation != previous.Incarnation {
 			return true
 		}
 	}
-	return c.wasInterrupted(write.Node, start, end)
+	return false
+}
+
+// hasNewBuffer is hasLostBuffer without the wraps of the ring, which a pin outlasts.
+func (c *checker) hasNewBuffer(host string, start, end time.Duration) bool {
+	incarnations := map[string]bool{}
+	for _, probe := range c.getProbes(host, start, unlimitedTime) {
+		if probe.Status != http.StatusOK {
+			continue
+		}
+		if incarnations[probe.Incarnation] = true; probe.Start > end {
+			break
+		}
+	}
+	return len(incarnations) > 1 || c.hasDeclaredFault(host, start, end, faultPowerLoss)
 }
 
 // checkStorageBeforeAcceptance requires a read that follows a 202 with stored: true to have the spans that a connected host held before that trigger.
-// checkCompleteness requires the same of a finished read.
+// No later fault excuses their absence. checkCompleteness covers a complete read.
 func (c *readChecker) checkStorageBeforeAcceptance() {
-	if !c.read.isCollecting() {
+	if c.read.Status != http.StatusOK || c.read.TraceStatus == "complete" {
 		return
 	}
 	for _, write := range c.listAbsentWrites(c.read) {

@@ -76,7 +76,7 @@ func (c *readChecker) checkCompleteness() {
 	for _, missing := range read.Missing {
 		if missing.Confirmed && !slices.ContainsFunc(absentWrites, func(write *writeEvent) bool { return write.Node == missing.Host }) {
 			c.reportRead(wronglyConfirmed, "%s has every span of %s", describeRead(read), missing.Host)
-		} else if len(absentWrites) == 0 && !c.isDoubtExplained(missing.Host) {
+		} else if len(absentWrites) == 0 && !c.isDoubtExplained(missing.Host, missing.Reason) {
 			c.isWronglyIncomplete = true
 			c.reportRead(wronglyIncomplete, "%s has every span, and %s had no fault", describeRead(read), missing.Host)
 		}
@@ -114,7 +114,7 @@ func (c *readChecker) checkAbsentExport(write *writeEvent) {
 
 // isDoubtExplained reports whether the host had a fault between the start of the request's period and the
 // first finished read of this revision that lists it. A status can change with no new revision.
-func (c *readChecker) isDoubtExplained(host string) bool {
+func (c *readChecker) isDoubtExplained(host, reason string) bool {
 	start, end := c.getFirstTriggerTime(), c.read.End
 	for _, write := range c.writes {
 		start = min(start, write.RequestStart)
@@ -130,7 +130,20 @@ func (c *readChecker) isDoubtExplained(host string) bool {
 	if start -= libraryMargin; hasStockSDK || slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return write.Input == inputStock }) {
 		start -= exportWait + maxDeliveryTime - libraryMargin
 	}
-	return c.wasUnreachable(host, start, end) || c.hasLostBuffer(host, start, end) || hasStockSDK && c.getRetriesEnd(host, start) >= start
+	if c.hasLostBuffer(host, start, end) || hasStockSDK && c.getRetriesEnd(host, start) >= start {
+		return true
+	}
+	if reason == "spans_dropped" || reason == "buffer_lost" { // A partition, an upgrade or a fault of coordinators loses no input.
+		return c.hasFailed(host, start, end) || c.hasDeclaredFault(host, start, end, faultOutage) || c.hasFailedExport(host, start, end)
+	}
+	return c.wasUnreachable(host, start, end)
+}
+
+// hasFailedExport reports whether an agent may have refused a request without reading its trace IDs. That makes the time before it unverified.
+func (c *checker) hasFailedExport(host string, start, end time.Duration) bool {
+	return slices.ContainsFunc(c.failedExports, func(export *writeEvent) bool {
+		return export.Node == host && export.End >= start && export.Start-exportTimeout-exportWait <= end
+	})
 }
 
 // getRetriesEnd returns the time until which stock SDKs may drop spans because of the host's outages before a time.

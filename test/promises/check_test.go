@@ -14,6 +14,7 @@ type sampleRecord struct {
 	early, final      readEvent
 	probeA, probeB    probeEvent
 	extraEvents       []event
+	globalEvents      []event // These keep their trace ID.
 }
 
 func newExchange(node string, second, status int) exchange {
@@ -126,6 +127,46 @@ func (r *sampleRecord) deferUntil(grantSecond int) {
 	}
 }
 
+// addListing adds a final search with these results for the modified trace, and with the right one for the other.
+func (r *sampleRecord) addListing(filter judgment, results ...judgment) {
+	search := &searchEvent{exchange: newExchange("c", 40, 200), Filter: filter}
+	if filter.TraceStatus != "incomplete" {
+		search.Results = []searchResult{{judgment{"complete", gapNone}, "correct", 2}}
+	}
+	for _, result := range results {
+		search.Results = append(search.Results, searchResult{result, "modified", 2})
+	}
+	r.globalEvents = append(r.globalEvents, event{Search: search})
+}
+
+// addEmptySearch adds a search that finds nothing, between an earlier read and the final one.
+func (r *sampleRecord) addEmptySearch(earlier readEvent) {
+	earlier.exchange, earlier.Final = newExchange("c", 10, 200), false
+	r.extraEvents = append(r.extraEvents, event{Read: &earlier}, event{Search: &searchEvent{exchange: newExchange("c", 11, 200)}})
+}
+
+// addExport also exports the other trace.
+func (r *sampleRecord) addExport(finishedSecond int64, status string, spans []span) {
+	export := &exportEvent{judgment: judgment{status, gapNone}, FinishedAt: time.Unix(finishedSecond, 0), Spans: spans}
+	other := &exportEvent{judgment: r.final.getJudgment(), FinishedAt: time.Unix(1, 0), Spans: r.final.Spans}
+	r.globalEvents = append(r.globalEvents, event{TraceID: "modified", Export: export}, event{TraceID: "correct", Export: other}, event{ExportEnd: new(time.Minute)})
+}
+
+func (r *sampleRecord) addBackup(second int, restored readEvent) {
+	restored.exchange, restored.Final = newExchange("the backup", second, restored.Status), false
+	r.extraEvents = append(r.extraEvents, event{Backup: &backupEvent{restored}})
+}
+
+func (r *sampleRecord) addDeletion(second int) {
+	r.extraEvents = append(r.extraEvents, event{Deletion: new(newExchange("c", second, 204))})
+}
+
+// killServiceB removes the span of host b, to which no record refers, from the complete trace.
+func (r *sampleRecord) killServiceB(mayNotHaveStarted bool) {
+	r.final.Spans, r.writeB.Input, r.writeB.Status = r.final.Spans[:1], inputService, 0
+	r.writeB.Unreferenced, r.writeB.MayNotHaveStarted = true, mayNotHaveStarted
+}
+
 func TestCheckerDetectsEachViolation(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -166,7 +207,16 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 			r.overwriteSpansOfB(2)
 			r.declareFault("partition,1006,1010,b")
 			r.deferUntil(20)
+		}, []string{lostAfterAcceptance}},
+		{"deferred span overwritten before a power loss", func(r *sampleRecord) {
+			r.overwriteSpansOfB(2)
+			r.declareFault("power_loss,1006,1010,b")
+			r.deferUntil(20)
 		}, nil},
+		{"span lost in a power loss after stored: true", func(r *sampleRecord) {
+			r.removeSpansOfB("b", "buffer_lost")
+			r.declareFault("power_loss,1006,1010,b")
+		}, []string{acceptedBeforeStored}},
 		{"deferred span overwritten on a healthy host", func(r *sampleRecord) { r.overwriteSpansOfB(2); r.deferUntil(20) }, []string{lostAfterAcceptance}},
 		{"no gap field", func(r *sampleRecord) { r.early.Gap = "" }, []string{invalidResponse}},
 		{"complete with a gap", func(r *sampleRecord) { r.final.Gap = gapSuspected }, []string{invalidResponse}},
@@ -189,9 +239,13 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		}, []string{wronglyConfirmed}},
 		{"whole trace lists a healthy host", (*sampleRecord).listHostB, []string{wronglyIncomplete}},
 		{"whole trace lists a disconnected host", func(r *sampleRecord) { r.listHostB(); r.probeB.Ready = false }, nil},
+		{"whole trace lists a drop of a disconnected host", func(r *sampleRecord) {
+			r.listHostB()
+			r.final.Missing[0].Reason, r.probeB.Ready = "spans_dropped", false
+		}, []string{wronglyIncomplete}},
 		{"exact with a stock span", func(r *sampleRecord) { r.writeB.Input = inputStock }, []string{invalidResponse}},
-		{"wrong host listed", func(r *sampleRecord) { r.removeSpansOfB("a", "evicted") }, []string{lostAfterAcceptance, unlistedHost}},
-		{"healthy host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable") }, []string{lostAfterAcceptance, unexplainedLoss}},
+		{"wrong host listed", func(r *sampleRecord) { r.removeSpansOfB("a", "evicted") }, []string{acceptedBeforeStored, lostAfterAcceptance, unlistedHost}},
+		{"healthy host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable") }, []string{acceptedBeforeStored, lostAfterAcceptance, unexplainedLoss}},
 		{"host without coordinators listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable"); r.probeB.Ready = false }, []string{lostAfterAcceptance}},
 		{"partitioned host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable"); r.declareFault("partition,1001,1030,b") }, nil},
 		{"wrapped host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "evicted"); r.probeB.Wrapped = true }, nil},
@@ -285,7 +339,42 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"complete becomes incomplete after a resubmission", func(r *sampleRecord) {
 			r.revokeCompleteStatus()
 			r.accepted.End, r.final.LateWindow = r.early.End, time.Second
+		}, []string{readRegression}},
+		{"search agrees", func(r *sampleRecord) { r.addListing(judgment{TraceStatus: "complete"}, r.final.getJudgment()) }, nil},
+		{"search has another gap", func(r *sampleRecord) { r.addListing(judgment{}, judgment{"complete", gapSuspected}) }, []string{searchDisagrees}},
+		{"search omits the trace", func(r *sampleRecord) { r.addListing(judgment{Gap: gapNone}) }, []string{searchDisagrees}},
+		{"search has the trace twice", func(r *sampleRecord) { r.addListing(judgment{}, r.final.getJudgment(), r.final.getJudgment()) }, []string{searchDisagrees}},
+		{"search has the trace under another status", func(r *sampleRecord) { r.addListing(judgment{TraceStatus: "incomplete"}, r.final.getJudgment()) }, []string{searchDisagrees}},
+		{"search omits the trace between equal reads", func(r *sampleRecord) { r.addEmptySearch(r.final) }, []string{searchDisagrees}},
+		{"search omits the trace while it changes", func(r *sampleRecord) {
+			read := r.final
+			read.TraceStatus = "collecting"
+			r.addEmptySearch(read)
 		}, nil},
+		{"export agrees", func(r *sampleRecord) { r.addExport(1, "incomplete", nil); r.addExport(2, "complete", r.final.Spans) }, nil},
+		{"export ends with another status", func(r *sampleRecord) { r.addExport(2, "incomplete", nil); r.addExport(1, "complete", r.final.Spans) }, []string{exportDisagrees}},
+		{"export lacks a span", func(r *sampleRecord) { r.addExport(1, "complete", r.final.Spans[:1]) }, []string{exportDisagrees}},
+		{"export has a foreign span", func(r *sampleRecord) { r.addExport(1, "complete", append(r.final.Spans, span{"0c", 3})) }, []string{foreignSpan}},
+		{"backup agrees", func(r *sampleRecord) { r.addBackup(40, r.final) }, nil},
+		{"backup lacks the trace", func(r *sampleRecord) { r.addBackup(40, readEvent{exchange: exchange{Status: 404}}) }, []string{backupDisagrees}},
+		{"backup lacks a trace with no revision", func(r *sampleRecord) { r.addBackup(3, readEvent{exchange: exchange{Status: 404}}) }, nil},
+		{"backup lacks a deferred trace", func(r *sampleRecord) { r.deferUntil(10); r.addBackup(3, readEvent{exchange: exchange{Status: 404}}) }, []string{backupDisagrees}},
+		{"backup is complete without a span", func(r *sampleRecord) {
+			restored := r.final
+			restored.Spans = restored.Spans[:1]
+			r.addBackup(3, restored)
+		}, []string{silentlyPartial}},
+		{"404 after a deletion", func(r *sampleRecord) {
+			r.addDeletion(20)
+			r.final = readEvent{exchange: newExchange("c", 30, 404), Final: true}
+		}, nil},
+		{"200 after a deletion", func(r *sampleRecord) { r.addDeletion(20) }, []string{deletionUndone}},
+		{"400 for a trigger with no deletion", func(r *sampleRecord) { r.refused.Status = 400 }, []string{invalidResponse}},
+		{"complete without the span of a killed service", func(r *sampleRecord) { r.killServiceB(false) }, []string{unreportedDrop}},
+		{"complete without a visit that may not have started", func(r *sampleRecord) { r.killServiceB(true) }, nil},
+		{"storm lacks an accepted trace", func(r *sampleRecord) {
+			r.extraEvents = append(r.extraEvents, event{Storm: &stormEvent{AbsentIDs: []string{"01"}}})
+		}, []string{lostTrigger}},
 		{"library write waits", func(r *sampleRecord) { r.writeA.End += maxLibraryWriteTime }, []string{blockedService}},
 		{"memory over budget", func(r *sampleRecord) { r.probeA.RSSBytes = 44e6 }, []string{memoryExceeded}},
 		{"pin after the drain", func(r *sampleRecord) { r.probeB.PinCount = 1 }, []string{leakedPin}},
@@ -294,7 +383,7 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			record := newSampleRecord()
 			test.modify(record)
-			var events []event
+			events := record.globalEvents
 			for _, e := range record.listEvents() {
 				e.TraceID = "modified"
 				events = append(events, e)

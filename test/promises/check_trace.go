@@ -180,7 +180,7 @@ func (c *readChecker) checkEarlierReads() {
 			continue
 		}
 		// Only a late span or a further trigger extends the period that the hosts must verify.
-		isPeriodExtended := len(read.TriggerNames) > len(earlier.TriggerNames) || c.wasResubmittedAfter(earlier) ||
+		isPeriodExtended := len(read.TriggerNames) > len(earlier.TriggerNames) ||
 			slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return c.isLate(write, earlier) && write.Start < read.End })
 		if read.Status == http.StatusNotFound || read.Revision < earlier.Revision ||
 			!containsAll(read.Spans, earlier.Spans) || !containsAll(read.TriggerNames, earlier.TriggerNames) ||
@@ -189,14 +189,6 @@ func (c *readChecker) checkEarlierReads() {
 			return
 		}
 	}
-}
-
-// wasResubmittedAfter reports whether a trigger had no answer at the earlier read, and a later watched_until shows that
-// the shard has committed it again.
-func (c *readChecker) wasResubmittedAfter(earlier *readEvent) bool {
-	return c.read.LateWindow > earlier.LateWindow && slices.ContainsFunc(c.triggers, func(trigger *triggerEvent) bool {
-		return trigger.End > earlier.Start && slices.Contains(earlier.TriggerNames, trigger.Name)
-	})
 }
 
 func describeRead(read *readEvent) string {

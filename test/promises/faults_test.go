@@ -36,7 +36,7 @@ var (
 	agentPattern       = flag.String("agent-faults", "", "`regexp` that selects the agents' faults by name")
 	coordinatorPattern = flag.String("coordinator-faults", "", "`regexp` that selects the coordinators' faults by name")
 	stormRate          = flag.Uint("storm-rate", 0, "further triggers per second")
-	syncDelay          = flag.Duration("sync-delay", 0, "longest added wait of each fsync of a coordinator while requests start, so that a small storm is deferred")
+	syncDelay          = flag.Duration("sync-delay", 0, "while requests start, a coordinator completes one fsync in this time, so that a small storm is deferred")
 	coordinatorCPUs    = flag.String("coordinator-cpus", "", "restrict the coordinators to these CPUs")
 	serviceLanguages   = flag.String("services", "go", "the services that are killed and stopped: some of go, python, node and java, with commas")
 	binaryPath         = flag.String("binary", "", "test this retrace executable instead of building one")

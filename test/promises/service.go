@@ -56,6 +56,7 @@ func (s *service) getProcess() (*serviceProcess, error) {
 	}
 	command := exec.Command(s.arguments[0], s.arguments[1:]...)
 	command.Env = append(os.Environ(), "RETRACE_SOCKET="+s.host.socketPath, "RETRACE_AGENT_URL="+s.host.url, "OTEL_SERVICE_NAME="+s.host.service)
+	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()
 	if err != nil {
 		return nil, err
