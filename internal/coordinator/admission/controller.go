@@ -29,6 +29,9 @@ const (
 	// A trace also holds its credit while its hosts lag, and deferring it would add to their work. So the window grows with the lag, up to a
 	// limit, because a coordinator that is short of CPU makes its hosts seem to lag.
 	lagGrowthPerSecond, maxLagGrowth = 6, 4
+	// burstLoad is the load of the window up to which no name is deferred while there is no backlog. That lets traces outlast a stall of
+	// about a second, in which their deferral would only add work and delay. The rest up to 2 is for rare names.
+	burstLoad = 1.75
 	// minDrainShare of the least window per second is the drain rate that a shard expects while it stores nothing.
 	minDrainShare = 0.25
 	// backlogShare is the part of the window that deferred traces may fill.
@@ -115,7 +118,8 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 		pressure = max(pressure, nameShare.pressure)
 	}
 	maxLoad := 2 - c.shares.getRelativeUsage(nameShare)*(0.9+0.1*nameShare.getRelativeUsage(serviceShare))
-	isDeferred := c.getWindowLoad() >= maxLoad
+	isBurst := c.backlog.DeferredTraces == 0 && now >= c.refusingUntil && c.backlog.MemoryLoad < 1 && c.getWindowLoad() < burstLoad
+	isDeferred := c.getWindowLoad() >= maxLoad && !isBurst
 	load, cause := c.findHighestLoad(pressure, isDeferred)
 	if load >= maxLoad {
 		c.refusalCause, c.refusingUntil = cause, now+refusalTimeout

@@ -170,8 +170,10 @@ func TestPinPressureIsChargedToTheNameThatPinsThere(t *testing.T) {
 
 func TestEachMeasureDecidesOnTheHeaviestNameFirst(t *testing.T) {
 	for backlog, expected := range map[Backlog][2]Decision{
-		{CreditedTraces: minWindowTraces}: {DecisionDefer, DecisionCollect}, {CreditedTraces: 2 * minWindowTraces}: {DecisionDefer, DecisionDefer},
-		{Bytes: minWindowBytes}: {DecisionDefer, DecisionCollect}, {MemoryLoad: 2}: {DecisionDefer, DecisionDefer},
+		{CreditedTraces: minWindowTraces, DeferredTraces: 1}: {DecisionDefer, DecisionCollect}, {CreditedTraces: 2 * minWindowTraces}: {DecisionDefer, DecisionDefer},
+		{Bytes: minWindowBytes, DeferredTraces: 1}: {DecisionDefer, DecisionCollect}, {MemoryLoad: 2}: {DecisionDefer, DecisionDefer},
+		{CreditedTraces: minWindowTraces}: {DecisionCollect, DecisionCollect}, {CreditedTraces: burstLoad * minWindowTraces}: {DecisionDefer, DecisionCollect},
+		{MemoryLoad: 1}:        {DecisionDefer, DecisionCollect},
 		{HostLag: time.Second}: {DecisionRefuse, DecisionCollect}, {UnstartedTriggers: 2 * maxUnstartedTriggers}: {DecisionRefuse, DecisionRefuse},
 	} {
 		controller := newRefusingController()
@@ -191,7 +193,7 @@ func TestManyLightNamesCannotFillAStalledShard(t *testing.T) {
 }
 
 func TestDistinctNamesUseBoundedMemory(t *testing.T) {
-	controller := newRefusingController()
+	controller := NewController(0, Throughput{}, Backlog{DeferredTraces: 1})
 	for i := range 10 * maxChildren {
 		controller.Admit(0, fmt.Sprint(i), "", 0)
 	}
