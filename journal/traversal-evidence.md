@@ -44,7 +44,7 @@ shared machine at load 90:
 ## The search for gaps in a mixed fleet
 
 With a stock SDK on a fifth of the hosts, nearly every first revision has a gap. It was searched up to three times, with more decoded parts each
-time, and again after the hold for late records. `ExpectsGap` now compares two counts first, so such a trace is decoded once and searched once.
+time, and again after the hold for late records. `expectsGap` now compares two counts first, so such a trace is decoded once and searched once.
 
 | | Before | After |
 |---|---|---|

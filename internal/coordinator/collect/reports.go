@@ -15,9 +15,9 @@ import (
 
 const (
 	// A late report waits for lateTickCount ticks, so that one revision holds those of several hosts. maxLateDelay leaves the
-	// time for a fetch and a commit within 2 s.
+	// time for the report, a fetch and a slow commit within 2 s of the export.
 	lateTickCount = 16
-	maxLateDelay  = 1200 * time.Millisecond
+	maxLateDelay  = 600 * time.Millisecond
 	// revisionDelay is added for each earlier revision, which bounds those of a request that keeps sending spans.
 	revisionDelay = 20 * time.Millisecond
 	// reportSlabLength is the count of queued reports that are allocated together.

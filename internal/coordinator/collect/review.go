@@ -19,9 +19,6 @@ const (
 	maxFetchHold = time.Second
 	// maxHeldBytes is the size at which a trace stores its spans at once.
 	maxHeldBytes = 4 << 20
-	// A trigger often precedes the end of its request. So a busy node holds a trace with a gap until its hosts have answered the
-	// feed for gapTickCount further ticks, which usually saves a revision.
-	gapTickCount = 3
 )
 
 // reviewTrace takes the steps that are due, and sets the trace's timer.
@@ -111,17 +108,6 @@ func (e *Engine) finishRound(t *trace, members memberState) {
 	default:
 		e.finishUnchanged(t, members)
 	}
-}
-
-// shouldHoldGap reports whether the first revision of a trace with a gap waits.
-func (e *Engine) shouldHoldGap(t *trace) bool {
-	heldUntil := t.fedAt + gapTickCount*e.tracker.Tick
-	if t.previous.number > 0 || e.tracker.GetCollectedTime() >= heldUntil || e.fetcher.isMemoryLow() || e.now >= t.fedAt+maxFetchHold {
-		return false
-	}
-	e.tracker.RequestAnswers(e.now, heldUntil)
-	e.timers.scheduleReview(t, e.now+max(heldUntil-e.tracker.GetCollectedTime(), e.tracker.Tick))
-	return true
 }
 
 // finishUnchanged ends a round in which the last revision has everything: a resubmission, a reminder, or a wait for the watch.

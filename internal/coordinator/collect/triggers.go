@@ -10,6 +10,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
+// A trigger often precedes the end of its request. So a busy node writes a trace no earlier than holdTickCount ticks after its key, which
+// usually saves a revision. The slowest hosts of a large fleet take about as long to answer.
+const holdTickCount = 4
+
 // AddTrigger starts to collect the trace of a committed trigger, or joins the collection in progress. index is its Raft index.
 // A named trigger has a requester.
 func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, index uint64, trigger model.Trigger, requester Requester) {
@@ -70,7 +74,9 @@ func (e *Engine) addSubmission(t *trace, added *submission) {
 	e.setLogState(t, logPending)
 	e.unparkTrace(t)
 	added.trace, t.submissions = t, append(t.submissions, added)
-	t.triggerIndex, t.fedAt, t.writeAt = added.index, added.fedAt, never
+	if t.triggerIndex, t.fedAt, t.writeAt = added.index, added.fedAt, never; added.requester != nil && len(t.submissions) == 1 {
+		t.writeAt = added.fedAt + holdTickCount*e.tracker.Tick
+	}
 	e.unfed, e.unwritten = append(e.unfed, added), append(e.unwritten, added)
 }
 

@@ -41,13 +41,7 @@ func (e *Engine) writeRevision(t *trace, members memberState, isWhole bool) {
 		e.startLoad(t, Load{WithData: true, NeedsReadIndex: true})
 		return
 	}
-	if isWhole && t.previous.number == 0 && e.scanner.ExpectsGap(&t.evidence) && e.shouldHoldGap(t) { // The search for gaps would be repeated.
-		return
-	}
 	gaps := e.listGaps(t, hasStatus, isWhole)
-	if isWhole && len(gaps) > 0 && e.shouldHoldGap(t) {
-		return
-	}
 	e.scanner.PrepareToStore(&t.evidence)
 	described, revision := e.describeTrace(t, gaps, hasStatus), &e.writeScratch.revision
 	for _, held := range t.evidence.Chunks {

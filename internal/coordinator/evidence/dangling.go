@@ -43,8 +43,8 @@ func (s *Scanner) FindGaps(t *Trace) []Gap {
 	if t.isClosed() {
 		return nil
 	}
-	expectsGap := s.ExpectsGap(t)
-	if s.searchWithout(t, func(part *Part) bool { return part.isSkipped && !expectsGap }) {
+	isGapExpected := s.expectsGap(t)
+	if s.searchWithout(t, func(part *Part) bool { return part.isSkipped && !isGapExpected }) {
 		return s.search.gaps
 	}
 	for _, gap := range s.search.gaps { // The spans beside a dangling record usually resolve it.
@@ -56,9 +56,9 @@ func (s *Scanner) FindGaps(t *Trace) []Gap {
 	return s.search.gaps
 }
 
-// ExpectsGap estimates whether FindGaps would find a gap, without a search. It decodes the parts that FindGaps cannot skip, and has the
+// expectsGap estimates whether FindGaps would find a gap, without a search. It decodes the parts that FindGaps cannot skip, and has the
 // same precondition. A wrong estimate costs only time.
-func (s *Scanner) ExpectsGap(t *Trace) bool {
+func (s *Scanner) expectsGap(t *Trace) bool {
 	if t.IsRunning() || t.isClosed() {
 		return t.IsRunning()
 	}
