@@ -156,9 +156,10 @@ func (b *Builder) EncodeWithStripe(compress bool, stripe catalog.Stripe) *Segmen
 		if len(page.Shared) > maxInlineSharedBytes {
 			pages = encoder.referToSharedFrame(pages, &page, sharedFrames, compress)
 		}
-		pageStart, compressPage := len(pages), compress && (inlineCount == 0 || b.isCompressible(r))
+		pageStart := len(pages)
 		pages = append(startFrame(pages), b.descriptions[r.descriptionStart:r.descriptionEnd]...)
-		pages = encoder.finishFrame(page.appendTrailer(appendHostData(pages, b.hostData[r.hostDataStart:], inlineCount)), pageStart, compressPage)
+		pages = page.appendTrailer(appendHostData(pages, b.hostData[r.hostDataStart:], inlineCount))
+		pages = encoder.finishFrame(pages, pageStart, compress && (inlineCount == 0 || b.isCompressible(r))) // The copy has loaded the blocks.
 		s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, pages[checksumStart:]) // While the page is in the CPU cache.
 		footer.Add(&page.Header, pageStart, len(pages)-pageStart)
 		s.Commit.MinAcceptedAt = min(s.Commit.MinAcceptedAt, page.Header.AcceptedAtUnixMicro)
