@@ -2,7 +2,10 @@ package buffer
 
 import (
 	"bytes"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
@@ -62,4 +65,41 @@ func TestWaitingPinLeavesUnderTheLatestRedaction(t *testing.T) {
 			require.Zero(t, f.GetStatus().PinCount)
 		})
 	}
+}
+
+func TestLargeWaitingPinIsRedactedInStepsThatSurviveARestart(t *testing.T) {
+	const spanCount, spanBytes = 600, 20_000
+	id, hash, redactedCount := makeTraceID(1), uint64(1), 0
+	createSpan := func(index int, token string) []byte {
+		name := token + strings.Repeat("x", spanBytes)
+		return marshalMessage(&tracepb.Span{TraceId: id[:], SpanId: fmt.Appendf(nil, "%08d", index), Name: name})
+	}
+	f := newFixture(t, func(o *Options) {
+		o.GetRedactionHash = func() uint64 { return hash }
+		o.Redact = func(source *otlp.Source, span []byte) (*otlp.Source, []byte) {
+			if hash == 1 {
+				return source, span
+			}
+			redactedCount++
+			return source, bytes.ReplaceAll(span, []byte("secret"), []byte("******"))
+		}
+	})
+	var expected [][]byte
+	for index := range spanCount {
+		f.AddSpan(f.source, id, createSpan(index, "secret"), model.InputLibrary)
+		f.advanceTime(time.Second)
+		f.requireSilentDeferral(id)
+		expected = append(expected, createSpan(index, "******"))
+	}
+	hash = 2
+	require.Empty(t, f.requestPin(id).Data)
+	require.Positive(t, redactedCount)
+	require.Less(t, redactedCount, spanCount)
+	f.restartBuffer()
+	report := f.pinTrace(id)
+	require.ElementsMatch(t, expected, decodeSpans(t, report.Data))
+	require.Equal(t, spanCount, redactedCount)
+	require.Zero(t, report.Flags&model.ReportPinCapacity)
+	f.releaseReport(report, true)
+	require.Zero(t, f.arena.GetUsedBytes())
 }

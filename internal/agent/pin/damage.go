@@ -62,6 +62,7 @@ func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock, loss mo
 	for _, stored := range damaged {
 		x.endOffset -= stored.sizeBytes
 	}
+	x.outdatedBlockCount = min(x.outdatedBlockCount, uint32(len(x.blocks)))
 	x.pinID, x.version, x.modified = t.allocatePinID(), x.version+1, true
 	if t.Ring.UnmarkPinned(x.traceID); t.canRebuildPin() {
 		x.clearContent()
@@ -160,6 +161,7 @@ func (t *Table) canRebuildPin() bool {
 func (x *transaction) clearContent() {
 	x.releasedBlocks = append(x.releasedBlocks, x.blocks...)
 	x.blocks, x.spanHashes, x.cursor = x.blocks[:0], x.spanHashes[:0], summary.Summary{}
+	x.outdatedBlockCount = 0
 	x.seenSpanCount, x.exactSpanCount, x.evictedSpanCount, x.spanBytes, x.releasedOffset, x.endOffset = 0, 0, 0, 0, 0, 0
 	x.flags &^= model.ReportPinCapacity | model.ReportEvictedStored
 	x.breadcrumbs.Reset()

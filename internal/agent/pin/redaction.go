@@ -10,7 +10,7 @@ import (
 
 // A pin may wait for minutes, and its spans must leave the host under the redaction of that moment. So a waiting pin records the
 // redaction of its spans, and each refresh up to the first after its wait compares that with the current one. No leader has seen its
-// stream by then, so the offsets may change.
+// stream by then, so the offsets may change. The refresh replaces the outdated blocks within its usual limits of bytes and time.
 
 func (t *Table) getRedactionHash() uint64 {
 	if t.GetRedactionHash == nil {
@@ -19,43 +19,54 @@ func (t *Table) getRedactionHash() uint64 {
 	return t.GetRedactionHash()
 }
 
-// updateRedaction applies a changed redaction to the current pin, if it has waited.
-func (t *Table) updateRedaction(index uint32) {
+// checkRedaction makes all blocks of the current pin outdated if it has waited and the redaction has changed.
+func (t *Table) checkRedaction(index uint32) {
 	x, pinned := &t.current, t.getSlot(index)
 	if x.redactionHash == 0 {
 		return
 	}
-	if hash := t.getRedactionHash(); hash != x.redactionHash {
-		if t.isCopySuspended() {
-			pinned.flags |= slotStale // The refresh then stays partial, and no report has data.
-			return
-		}
-		t.redactBlocks()
+	hash := t.getRedactionHash()
+	if hash != x.redactionHash && !t.isCopySuspended() {
 		x.redactionHash = hash
+		x.outdatedBlockCount = uint32(len(x.blocks))
+		x.terms = x.terms[:0]
+		x.termHashes = nil
 		x.modified = true
 	}
-	if !pinned.hasAny(slotWaiting) {
+	switch {
+	case hash != x.redactionHash || x.outdatedBlockCount > 0:
+		t.markStale(index) // No report has data until the refresh is whole.
+	case !pinned.hasAny(slotWaiting):
 		x.redactionHash = 0
 		x.modified = true
 	}
 }
 
-// redactBlocks replaces the blocks and the search terms of the current pin with those under the current redaction.
-func (t *Table) redactBlocks() {
+// redactOutdatedBlocks moves about maxBytes of spans from the outdated blocks to the end of the current pin, under the current
+// redaction. It returns false if the pin has no such block.
+func (t *Table) redactOutdatedBlocks(maxBytes int) (hadOutdated bool) {
 	x := &t.current
-	earlier, committedCount := slices.Clone(x.blocks), len(x.blocks)-x.addedBlockCount
-	x.blocks, x.addedBlockCount, x.endOffset = x.blocks[:0], 0, x.releasedOffset
-	x.terms, x.termHashes = x.terms[:0], nil
-	isIntact := t.forEachBlockSpan(earlier, func(source *otlp.Source, span []byte) {
+	if x.outdatedBlockCount == 0 {
+		return false
+	}
+	redactSpan := func(source *otlp.Source, span []byte) {
+		maxBytes -= len(span)
 		x.spanBytes -= min(uint32(len(span)), x.spanBytes)
 		x.extractor.sourceID = 0 // A block does not keep the IDs of its sources.
 		x.encodeSpan(&ring.Span{Source: *source, SourceID: 1, Data: span})
-	})
-	x.extractor.sourceID = 0
-	if x.flushBlock(); !isIntact {
-		x.flags |= model.ReportPinCapacity
 	}
-	x.releasedBlocks = append(x.releasedBlocks, earlier[:committedCount]...)
-	x.freeBlocks(earlier[committedCount:])
-	x.version++
+	for maxBytes > 0 && x.outdatedBlockCount > 0 && len(x.blocks) > x.addedBlockCount && t.Arena.PrepareRead(x.blocks[0].reference) {
+		outdated := x.blocks[0]
+		x.blocks = slices.Delete(x.blocks, 0, 1)
+		x.releasedBlocks = append(x.releasedBlocks, outdated)
+		x.endOffset -= outdated.sizeBytes
+		x.outdatedBlockCount--
+		if !t.forEachBlockSpan([]storedBlock{outdated}, redactSpan) {
+			x.flags |= model.ReportPinCapacity
+		}
+		x.version++
+		x.modified = true
+	}
+	x.flushBlock()
+	return true
 }

@@ -62,7 +62,7 @@ func (t *Table) refreshPin(index uint32) {
 	if pinned.hasAny(slotFirm) && index != 0 {
 		t.makeFirm(index) // The commit that made the pin firm may have failed.
 	}
-	t.updateRedaction(index)
+	t.checkRedaction(index)
 	if t.addOmittedTerms(); !pinned.hasAny(slotStale) {
 		return
 	}
@@ -77,7 +77,7 @@ func (t *Table) refreshPin(index uint32) {
 			pinned.flags |= slotUncommitted
 			break
 		}
-		if !t.recopySpans(stepBytes) {
+		if !t.redactOutdatedBlocks(stepBytes) && !t.recopySpans(stepBytes) {
 			// The ring may have evicted a summary before the pin existed, or while the pin could not grow.
 			isPartial = x.readRing(t.Ring, stepBytes, x.root == 0 || x.cursor.ID == 0 || pinned.hasAny(slotUncommitted))
 			pinned.flags &^= slotUncommitted
@@ -85,7 +85,7 @@ func (t *Table) refreshPin(index uint32) {
 		if !t.hasIndexedKeys && x.spanBytes != startBytes {
 			x.flags |= flagUnindexed
 		}
-		remainingBytes -= max(stepBytes, int(x.spanBytes-startBytes))
+		remainingBytes -= max(stepBytes, int(x.spanBytes)-int(startBytes))
 		if isPartial && deadline.IsZero() {
 			deadline = time.Now().Add(maxReadDuration)
 		} else if isPartial && time.Now().After(deadline) {

@@ -54,6 +54,8 @@ type state struct {
 	isWaiting   bool     // It is stored with redactionHash at the end, which earlier releases lack.
 	// redactionHash is the Options.GetRedactionHash under which the blocks were written. It is zero unless the pin is or was just waiting.
 	redactionHash uint64
+	// outdatedBlockCount is the number of blocks, from the first, that precede that redaction. It is stored last, unless it is zero.
+	outdatedBlockCount uint32
 
 	termHashes      map[uint64]struct{} // Of the first hashedTermBytes of terms. It is not stored, and nil for a short list.
 	hashedTermBytes int
@@ -63,7 +65,7 @@ func (s *state) reset() {
 	s.stateHeader, s.termHashes = stateHeader{}, nil
 	s.blocks, s.terms, s.hints, s.spanHashes = s.blocks[:0], s.terms[:0], s.hints[:0], s.spanHashes[:0]
 	s.breadcrumbs.Reset()
-	s.isWaiting, s.redactionHash = false, 0
+	s.isWaiting, s.redactionHash, s.outdatedBlockCount = false, 0, 0
 }
 
 func (s *state) appendTo(dst []byte) []byte {
@@ -77,6 +79,9 @@ func (s *state) appendTo(dst []byte) []byte {
 	binary.LittleEndian.PutUint32(dst[lengthOffset:], uint32(len(dst)-lengthOffset-4))
 	if s.isWaiting || s.redactionHash != 0 {
 		dst = binary.LittleEndian.AppendUint64(codec.AppendBool(dst, s.isWaiting), s.redactionHash)
+	}
+	if s.outdatedBlockCount > 0 {
+		dst = binary.AppendUvarint(dst, uint64(s.outdatedBlockCount))
 	}
 	return dst
 }
@@ -94,6 +99,9 @@ func (s *state) decode(encoded []byte) error {
 	s.breadcrumbs.Load(reader.ReadRaw(int(reader.ReadFixed32())))
 	if s.isWaiting, s.redactionHash = false, 0; reader.HasMore() {
 		s.isWaiting, s.redactionHash = reader.ReadBool(), reader.ReadFixed64()
+	}
+	if s.outdatedBlockCount = 0; reader.HasMore() {
+		s.outdatedBlockCount = reader.ReadUvarint32()
 	}
 	return reader.Finish()
 }

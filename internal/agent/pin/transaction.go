@@ -138,6 +138,7 @@ func (x *transaction) releaseBlocks(offset uint64) {
 	}
 	x.releasedBlocks = append(x.releasedBlocks, x.blocks[:count]...)
 	x.blocks = slices.Delete(x.blocks, 0, count)
+	x.outdatedBlockCount -= min(x.outdatedBlockCount, uint32(count))
 }
 
 // readRing adds the records that arrived after the cursor, up to about maxBytes, and reports whether more remain.
