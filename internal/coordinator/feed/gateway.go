@@ -24,6 +24,7 @@ type gateway struct {
 	answeredAt    time.Duration    // When its last ack arrived.
 	hosts         map[uint64]*Host // By connection ID.
 	followerCount int
+	isLost        bool // Its last session has ended.
 	lags          model.LagHistogram
 	// candidates includes each synced host that does not follow.
 	candidates []*Host
@@ -59,11 +60,21 @@ func (t *Tracker) CloseSession(host *Host) {
 		return
 	}
 	t.stopFollowing(host)
-	if delete(g.hosts, host.connectionID); len(g.hosts) == 0 {
-		t.gateways = slices.DeleteFunc(t.gateways, func(other *gateway) bool { return other == g })
-		t.resyncEndsAt = max(t.resyncEndsAt, t.summary.refreshedAt+maxResyncWait)
+	if host.isSynced {
+		host.previousGateway = g
 	}
+	delete(g.hosts, host.connectionID)
 	host.session = session{}
+	if len(g.hosts) == 0 {
+		t.removeGateway(g)
+	}
+}
+
+// removeGateway makes acceptances wait for the hosts that have left g and are not synced again.
+func (t *Tracker) removeGateway(g *gateway) {
+	t.gateways = slices.DeleteFunc(t.gateways, func(other *gateway) bool { return other == g })
+	t.resyncEndsAt = max(t.resyncEndsAt, t.summary.refreshedAt+maxResyncWait)
+	g.isLost = true
 }
 
 func (t *Tracker) findGateway(id uint64) *gateway {
@@ -144,9 +155,16 @@ func (t *Tracker) GetSettledTime() time.Duration {
 // IsResyncing reports whether acceptances wait for hosts that have lost their leader or gateway. See maxResyncWait.
 func (t *Tracker) IsResyncing() bool {
 	return slices.ContainsFunc(t.individuals, func(host *Host) bool {
-		return host.isAwaited && host.lag <= maxResyncWait && !host.wasSilent &&
-			(!host.isSynced && t.summary.refreshedAt < t.resyncEndsAt || host.gateway != nil && t.isSilent(host.gateway))
+		isReturning := host.isDisplaced() && t.summary.refreshedAt < t.resyncEndsAt
+		hasSilentGateway := host.gateway != nil && t.isSilent(host.gateway)
+		return host.isAwaited && host.lag <= maxResyncWait && !host.wasSilent && (isReturning || hasSilentGateway)
 	})
+}
+
+// isDisplaced reports whether an election or the loss of a gateway explains why the host is not synced. On a large fleet
+// some other host is nearly always between sessions, because it is being upgraded or retired.
+func (h *Host) isDisplaced() bool {
+	return !h.isSynced && (h.previousGateway == nil || h.previousGateway.isLost)
 }
 
 func (t *Tracker) isSilent(g *gateway) bool {

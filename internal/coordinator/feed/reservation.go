@@ -24,10 +24,10 @@ const (
 
 // renewal is the state of the latest round.
 type renewal struct {
-	keys      map[model.FeedKey]struct{}
-	unsent    model.FeedKeys
-	startedAt time.Duration // A host that has discarded a key from this time on needs another round.
-	sentAt    time.Duration // Of the last section.
+	keys        map[model.FeedKey]struct{}
+	all, unsent model.FeedKeys
+	startedAt   time.Duration // A host that has discarded a key from this time on needs another round.
+	sentAt      time.Duration // Of the last section.
 }
 
 // findWindowLocked returns the index of the first entry of the reservationWindow.
@@ -76,11 +76,15 @@ func needsRenewal(now, discardedUntil time.Duration) bool {
 	return discardedUntil > now-reservationWindow
 }
 
-// repeatMissedRenewal starts another round if a host that has discarded keys early may have lost a section with its session.
-func (t *Tracker) repeatMissedRenewal(now time.Duration, host *Host, ack *model.FeedAck) {
-	if host.acknowledgedAt < t.renewal.sentAt && needsRenewal(now, now-ack.WatchAge) {
-		t.renewal.startedAt = never
+// repeatMissedRenewal precedes a replay. It sends the keys of the latest round to a host that may have lost some with its session.
+func (t *Tracker) repeatMissedRenewal(now time.Duration, host *Host) {
+	if host.isRenewed || len(t.renewal.all) == 0 || host.acknowledgedAt >= t.renewal.sentAt {
+		return
 	}
+	host.isRenewed = true
+	t.prepareSection(now, t.position, 1)
+	t.section.Keys, t.section.IsReplay = t.renewal.all, false
+	t.sendToHost(now, host)
 }
 
 // renewReservedKeys follows a section for all hosts, so that its own adds no position.
@@ -102,14 +106,15 @@ func (t *Tracker) renewReservedKeys(now time.Duration) {
 func (t *Tracker) startRenewal(now time.Duration) {
 	r := &t.renewal
 	if !needsRenewal(now, t.watchStart) {
-		r.keys, r.unsent = nil, nil
+		r.keys, r.all, r.unsent = nil, nil, nil
 		return
 	}
 	if t.watchStart < r.startedAt {
 		return
 	}
 	if keys, oldestAt := t.options.Log.getReservedKeys(now, t.getReservedKeyLimit()); oldestAt <= t.watchStart {
-		r.keys, r.unsent, r.startedAt = make(map[model.FeedKey]struct{}, keys.Len()), keys, now
+		r.keys, r.startedAt = make(map[model.FeedKey]struct{}, keys.Len()), now
+		r.all, r.unsent = keys, keys
 		for index := range keys.Len() {
 			r.keys[keys.At(index)] = struct{}{}
 		}

@@ -67,3 +67,25 @@ func TestOnlyReservedKeysArePromisedTheLateWindowAndRenewed(t *testing.T) {
 	require.Empty(t, collectRenewedKeys(model.WatchDuration-MaxLag))
 	require.Equal(t, buildKeys(0, 1), collectRenewedKeys(model.LateWindow+15*time.Second))
 }
+
+func TestRenewalIsRepeatedOnlyForTheHostThatMissedIt(t *testing.T) {
+	f := newTrackerFixture()
+	keys := buildKeys(0, 100)
+	f.commitKeys(keys)
+	header := model.FeedHeader{Term: f.options.Term, Time: f.sentAt}
+	f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: header, Watermark: model.Watermark{WatchAge: 0}})
+	f.isPaused = true
+	f.runFor(time.Second)
+	renewedAt := f.renewal.sentAt
+
+	f.receivedKeys = nil
+	f.openSession(1)
+	f.runFor(5 * time.Second)
+	require.Equal(t, keys, f.receivedKeys)
+	require.Equal(t, renewedAt, f.renewal.sentAt, "all hosts got another round")
+
+	f.receivedKeys = nil
+	f.openSession(1)
+	f.runFor(time.Second)
+	require.Empty(t, f.receivedKeys)
+}

@@ -233,13 +233,19 @@ func (t *Tracker) sendReplays(now time.Duration) {
 		host := t.replayQueue[sentCount]
 		if host.isReplayQueued = false; host.gateway != nil {
 			t.recordDiscardedKeys(host)
+			t.repeatMissedRenewal(now, host)
 			t.prepareSection(now, host.position, maxReplayKeys)
 			t.section.IsReplay = true
-			t.replaysSentAt = max(t.replaysSentAt, now) + time.Duration(len(t.section.Keys)+len(t.section.DeferredKeys))*time.Second/time.Duration(t.options.ReplayBytesPerSecond)
-			t.sender.SendReplay(host, &t.section)
+			t.sendToHost(now, host)
 		}
 	}
 	t.replayQueue = slices.Delete(t.replayQueue, 0, sentCount)
+}
+
+func (t *Tracker) sendToHost(now time.Duration, host *Host) {
+	byteCount := len(t.section.Keys) + len(t.section.DeferredKeys)
+	t.replaysSentAt = max(t.replaysSentAt, now) + time.Duration(byteCount)*time.Second/time.Duration(t.options.ReplayBytesPerSecond)
+	t.sender.SendReplay(host, &t.section)
 }
 
 // HandleAck records what a host's own ack says. It arrived on the current session, and the caller has handled its matches.
@@ -272,7 +278,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 		t.queueReplay(host)
 		return
 	}
-	t.repeatMissedRenewal(now, host, ack)
+	host.isRenewed = false
 	host.recordSilence(now)
 	if host.isInherited { // Its services are known from now on.
 		t.exceptions.discardUntil(host.getLatestLoss())
