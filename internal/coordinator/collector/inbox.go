@@ -31,6 +31,8 @@ type inbox struct {
 	wake   wait.Signal
 	mutex  sync.Mutex
 	events []event
+	// applied has the actions of applied commands, in log order. They overtake events, so that no key waits behind reports.
+	applied []func(*eventLoop)
 
 	messageBytes int           // The memory of the messages among events.
 	controlBytes int           // The part of it that removeInlineData has returned without span data.
@@ -103,6 +105,21 @@ func (q *inbox) addAction(action func(*eventLoop)) {
 	q.events = append(q.events, event{action: action})
 	q.mutex.Unlock()
 	q.wake.Notify()
+}
+
+func (q *inbox) addApplied(action func(*eventLoop)) {
+	q.mutex.Lock()
+	q.applied = append(q.applied, action)
+	q.mutex.Unlock()
+	q.wake.Notify()
+}
+
+func (q *inbox) takeApplied() []func(*eventLoop) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	actions := q.applied
+	q.applied = nil
+	return actions
 }
 
 // takeEvents returns the queued events, and reuses the slice that it returned before.

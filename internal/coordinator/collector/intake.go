@@ -227,7 +227,7 @@ func (in *intake) queueBatches() {
 	defer in.mutex.Unlock()
 	for _, batch := range in.batches[in.proposedCount:] {
 		in.options.proposer.queueCommand(&shard.Command{Submissions: batch.submissions}, func(index uint64) {
-			in.inbox.addAction(func(loop *eventLoop) { loop.addTriggers(index, batch) })
+			in.inbox.addApplied(func(loop *eventLoop) { loop.addTriggers(index, batch) })
 		})
 	}
 	in.proposedCount = len(in.batches)

@@ -155,7 +155,20 @@ func (l *eventLoop) advanceClock() {
 	}
 }
 
+// handleApplied runs the actions of the applied commands. It sends the keys of one before it starts the next.
+func (l *eventLoop) handleApplied() {
+	for _, action := range l.inbox.takeApplied() {
+		action(l)
+		l.advanceClock()
+		if l.tracker.Tick == 0 {
+			l.nextTickAt = l.now
+		}
+		l.tracker.SendDueSections(l.now, l.engine.HasWork())
+	}
+}
+
 func (l *eventLoop) runDueTasks() {
+	l.handleApplied()
 	if l.now >= l.nextTickAt {
 		l.nextTickAt = l.getNextMultiple(tickInterval)
 		l.options.Clock.SetExportWait(l.tracker.GetExportWait())

@@ -118,7 +118,7 @@ func (w *segmentWriter) submitSegment(ctx context.Context, commit collect.Commit
 			return
 		}
 		w.options.proposer.queueCommand(command, func(uint64) {
-			w.inbox.addAction(func(loop *eventLoop) { loop.finishSegment(submitted) })
+			w.inbox.addApplied(func(loop *eventLoop) { loop.finishSegment(submitted) })
 		})
 		close(proposed)
 	})
