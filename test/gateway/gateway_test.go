@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -143,5 +144,34 @@ func TestDirectSessionsUseNoLinkAndFallBackToAGateway(t *testing.T) {
 		c.stallTraffic(host, c.names[3])
 		time.Sleep(settleTime)
 		c.requireExchange(host, c.names...)
+	})
+}
+
+// Each gateway with a session of an agent sends it the whole feed.
+func TestActiveAgentReturnsToOneGatewayAfterALinkRecovers(t *testing.T) {
+	runWithCluster(t, 5, func(t *testing.T, c *cluster) {
+		c.startAgent("host")
+		time.Sleep(settleTime)
+		listFeedSenders := func() []string {
+			previousBytes := map[string]uint64{}
+			for name, node := range c.coordinators {
+				previousBytes[name] = node.CountFeedBytes()
+			}
+			c.requireExchange("host", c.names...)
+			return slices.DeleteFunc(slices.Clone(c.names), func(name string) bool { return c.coordinators[name].CountFeedBytes() == previousBytes[name] })
+		}
+		gateways := listFeedSenders()
+		require.Len(t, gateways, 1)
+		triggerFor := func(duration time.Duration) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(answerTime) {
+				c.agents["host"].SubmitTrigger(t.Context(), findTraceID(slices.Index(c.names, gateways[0]), len(c.names)), "slow")
+			}
+		}
+		other := c.listCoordinatorsExcept(gateways[0])[0]
+		c.stallTraffic(gateways[0], other)
+		triggerFor(settleTime / 2)
+		c.resumeTraffic()
+		triggerFor(settleTime / 2)
+		require.Len(t, listFeedSenders(), 1)
 	})
 }

@@ -26,9 +26,10 @@ func (s session) isOpenLocked() bool {
 	return s.connection != nil && s.connection.ctx.Err() == nil && slices.Contains(s.connection.channels, s.channel)
 }
 
-// send leaves Paced messages to the next answer during a storm, which saves a frame.
+// send leaves Paced messages to the next answer during a storm, which saves a frame. A host with many of them sends its own frames,
+// because its answers are the slowest and its triggers the most.
 func (s session) send(priority wire.Priority, messages []byte) {
-	if priority == wire.Paced && !s.connection.stormFrameAt.IsZero() {
+	if priority == wire.Paced && !s.connection.stormFrameAt.IsZero() && !s.connection.conn.IsBusy() {
 		priority = wire.Lazy
 	}
 	wire.Channel{Conn: s.connection.conn, ID: s.channel}.Send(priority, messages)
@@ -90,17 +91,20 @@ func (u *Uplink) sortGatewaysLocked(now time.Time) []gatewayPreference {
 }
 
 // updateSessionsLocked gives each coordinator a session on the best connection that offers it, and routes each shard to
-// the claim with the highest term. A move loses the messages in flight, so a session that works stays where it is
-// unless mayMove is set.
+// the claim with the highest term. A move loses the messages in flight, so a gateway that works stays the best
+// unless mayMove is set. A session on any other returns to it, because each gateway with a session sends the whole feed.
 func (u *Uplink) updateSessionsLocked(now time.Time, mayMove bool) {
 	gateways := u.sortGatewaysLocked(now)
-	sessions := make(map[string]session, len(u.sessions))
+	if !mayMove {
+		slices.SortStableFunc(gateways, func(a, b gatewayPreference) int {
+			return cmp.Or(a.suspicion-b.suspicion, len(b.connection.channels)-len(a.connection.channels))
+		})
+	}
+	sessions := make(map[string]session, len(u.ranking)) // By coordinator name.
 	for _, gateway := range gateways {
-		mayStay := !mayMove && gateway.suspicion == gateways[0].suspicion
 		for _, target := range gateway.connection.routing.Targets {
-			offered := session{gateway.connection, target.Channel}
-			if _, isAssigned := sessions[target.Name]; !isAssigned || mayStay && u.sessions[target.Name] == offered {
-				sessions[target.Name] = offered
+			if _, isAssigned := sessions[target.Name]; !isAssigned {
+				sessions[target.Name] = session{gateway.connection, target.Channel}
 			}
 		}
 	}
@@ -109,18 +113,17 @@ func (u *Uplink) updateSessionsLocked(now time.Time, mayMove bool) {
 			sessions[c.routing.Sender] = session{c, wire.DirectChannel}
 		}
 	}
-	u.sessions = sessions
 	clear(u.routes)
 	for _, gateway := range gateways {
-		u.attachSessionsLocked(gateway.connection)
+		u.attachSessionsLocked(gateway.connection, sessions)
 	}
 }
 
 // attachSessionsLocked tells the coordinator of c which sessions run on c, and adds their claims to the routes.
-func (u *Uplink) attachSessionsLocked(c *connection) {
+func (u *Uplink) attachSessionsLocked(c *connection, sessions map[string]session) {
 	var channels []wire.ChannelID
 	for _, target := range c.routing.Targets {
-		if leader := u.sessions[target.Name]; leader == (session{c, target.Channel}) {
+		if leader := sessions[target.Name]; leader == (session{c, target.Channel}) {
 			channels = append(channels, target.Channel)
 			u.addClaimsLocked(leader, target.Leading)
 		}

@@ -111,13 +111,12 @@ type Uplink struct {
 	clusterID        string
 	peers            map[string]*peer // By address.
 	connections      []*connection
-	ranking          []string           // The result of rankCoordinators.
-	sessions         map[string]session // By coordinator name.
-	routes           []route            // By shard. Empty until a coordinator has sent its Routing.
-	streams          []shardStream      // By shard.
-	dueShards        []int              // Those that may need a model.FeedAck.
-	connectedAt      time.Time          // When a coordinator was last connected, or else the start.
-	fullyRoutedAt    time.Time          // When every shard last had a leader.
+	ranking          []string      // The result of rankCoordinators.
+	routes           []route       // By shard. Empty until a coordinator has sent its Routing.
+	streams          []shardStream // By shard.
+	dueShards        []int         // Those that may need a model.FeedAck.
+	connectedAt      time.Time     // When a coordinator was last connected, or else the start.
+	fullyRoutedAt    time.Time     // When every shard last had a leader.
 	attachSequence   uint64
 	path             pathSelector
 	triggers         triggerTable

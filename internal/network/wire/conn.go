@@ -104,7 +104,7 @@ func (c *Conn) sendOnChannel(channel ChannelID, priority Priority, messages []by
 	if !c.enqueueLocked(channel, priority, messages) {
 		return
 	}
-	if priority == Paced {
+	if priority == Paced || priority == Lazy {
 		c.countPacedLocked(messages)
 	}
 	c.scheduleLocked(priority)
@@ -132,6 +132,13 @@ func (c *Conn) countPacedLocked(messages []byte) {
 	for range Messages(messages) {
 		c.pacer.AddItems(1)
 	}
+}
+
+// IsBusy reports whether a connection with no Clock has so many messages that it writes Paced ones once per pacing.Period.
+func (c *Conn) IsBusy() bool {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	return c.pacer.GetDelay(time.Now()) > 0
 }
 
 // GetQueuedBytes returns the size of the messages that wait for a frame.
