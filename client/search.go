@@ -36,6 +36,8 @@ type Query struct {
 	PageToken     string // The NextPageToken of the previous page.
 	// ReadTime is the time after which a search that reads spans returns what it has. Zero selects 10 s.
 	ReadTime time.Duration
+	// WithFailingSpan asks for Summary.FailingSpan, which costs a read of each result with an error.
+	WithFailingSpan bool
 }
 
 // Page is one page of search results.
@@ -76,6 +78,9 @@ type Summary struct {
 	// MatchedSpans has the first three of the MatchedSpanCount spans that Query.TraceQL selects.
 	MatchedSpans     []MatchedSpan `json:"matched_spans,omitempty"`
 	MatchedSpanCount int           `json:"matched_span_count,omitempty"`
+	// FailingSpan is the first to start of the spans that have an error and no descendant with one. It needs Query.WithFailingSpan, and a
+	// trace of at most 10,000 spans.
+	FailingSpan *MatchedSpan `json:"failing_span,omitempty"`
 }
 
 // MatchedSpan describes a span in search results. Names and values are cut after 256 bytes.
@@ -87,6 +92,8 @@ type MatchedSpan struct {
 	HasError   bool      `json:"has_error"`
 	Start      time.Time `json:"start"`
 	DurationMS float64   `json:"duration_ms"`
+	// StatusMessage describes the error.
+	StatusMessage string `json:"status_message,omitempty"`
 	// Attributes has those that the query tests, and the fields of its select().
 	Attributes map[string]string `json:"attributes,omitempty"`
 }
@@ -114,6 +121,7 @@ func (query Query) encode() string {
 	setIf(query.TraceQL != "", "q", query.TraceQL)
 	setIf(query.ReadTime != 0, "read_time", query.ReadTime.String())
 	setIf(query.HasError, "has_error", "true")
+	setIf(query.WithFailingSpan, "failing_span", "true")
 	setIf(query.MinDuration != 0, "min_duration", query.MinDuration.String())
 	setIf(query.MaxDuration != 0, "max_duration", query.MaxDuration.String())
 	setIf(query.Order != "", "order", query.Order)

@@ -162,7 +162,7 @@ func (e endpoints) searchJaegerSummaries(writer http.ResponseWriter, request *ht
 	}
 	search.request.CountsSpans = true
 	if traces := &search.request.Traces; len(search.request.Queries) == 0 { // Only a query reads the spans to count.
-		search.request.Queries = []string{"{}"}
+		search.request.Queries = []string{query.EverySpan}
 		traces.From, traces.To = time.Time{}, time.Time{}
 	}
 	matches, _, err := e.findJaegerMatches(request, search)

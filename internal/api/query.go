@@ -25,12 +25,8 @@ var errInvalidPageToken = errors.New("expected the next_page_token of an earlier
 func buildQuery(parameters url.Values) (model.Query, error) {
 	query := model.Query{Limit: defaultPageSize}
 	for name, values := range parameters {
-		maxCount := 1
-		if name == "trigger" || name == "service" || name == "attribute" {
-			maxCount = maxRepeatedValues
-		}
-		if len(values) > maxCount {
-			return query, newInvalidError("parameter %s has %d values, expected at most %d", name, len(values), maxCount)
+		if err := checkValueCount(name, values); err != nil {
+			return query, err
 		}
 		for _, value := range values {
 			if value = strings.TrimSpace(value); value == "" {
@@ -42,6 +38,17 @@ func buildQuery(parameters url.Values) (model.Query, error) {
 		}
 	}
 	return query, checkRanges(&query)
+}
+
+func checkValueCount(name string, values []string) error {
+	maxCount := 1
+	if name == "trigger" || name == "service" || name == "attribute" || name == "q" {
+		maxCount = maxRepeatedValues
+	}
+	if len(values) > maxCount {
+		return newInvalidError("parameter %s has %d values, expected at most %d", name, len(values), maxCount)
+	}
+	return nil
 }
 
 // getParameter returns the first value of a parameter that is not empty, without the space around it, or "".
@@ -82,6 +89,10 @@ func applyParameter(query *model.Query, name, value, service string) (err error)
 	case "gap":
 		query.Gap, err = parseGap(value)
 	case "q", "read_time": // They concern spans. See buildSearch.
+	case "failing_span":
+		if value != "true" {
+			return errors.New("expected true")
+		}
 	case "page_token":
 		query.After, query.EndPositions, err = parsePageToken(value)
 	case "confirmed_loss":

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"net/url"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 	"github.com/dalmora-pay/retrace/internal/query"
 )
@@ -28,42 +30,50 @@ var roundSteps = []time.Duration{
 	30 * time.Minute, time.Hour, 3 * time.Hour, 12 * time.Hour, 24 * time.Hour,
 }
 
-// aggregation holds the parameters that metrics and comparisons share.
+// aggregation holds the parameters that metrics, comparisons and overviews share.
 type aggregation struct {
-	filter   query.Filter
-	readTime time.Duration
-	option   string // The value of the endpoint's own parameter.
+	parameters url.Values
+	queries    []string
+	from, to   time.Time
+	readTime   time.Duration
 }
 
-// parseAggregation accepts one parameter of the endpoint's own, optionName.
-func parseAggregation(request *http.Request, needsMetric bool, optionName string) (parsed aggregation, err error) {
+// parseAggregation also accepts the parameters of the endpoint's own, optionNames.
+func parseAggregation(request *http.Request, needsMetric bool, optionNames ...string) (parsed aggregation, err error) {
 	parameters, err := parseParameters(request)
 	if err != nil {
 		return parsed, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
-		if !slices.Contains([]string{"q", "from", "to", "read_time", optionName}, name) {
+		if !slices.Contains(append(optionNames, "q", "from", "to", "read_time"), name) {
 			return parsed, newInvalidError("parameter %s: unknown parameter", name)
 		}
-		if count := len(parameters[name]); count > 1 {
-			return parsed, newInvalidError("parameter %s has %d values, expected at most 1", name, count)
+		if err := checkValueCount(name, parameters[name]); err != nil {
+			return parsed, err
 		}
 	}
-	text := getParameter(parameters, "q")
-	if text == "" {
-		return parsed, newInvalidError("the parameter q is required")
-	}
-	if _, err := parseTraceQL(text, needsMetric); err != nil {
+	parsed.parameters = parameters
+	if parsed.queries, err = parseQueries(parameters, needsMetric); err != nil {
 		return parsed, err
 	}
 	httpapi.SetAuditObject(request, describeSearch(parameters))
-	parsed.filter.Queries = []string{text}
-	parsed.option = getParameter(parameters, optionName)
-	if parsed.filter.SpanFrom, parsed.filter.SpanTo, err = parseSpanRange(parameters, "from", "to", parseTime); err != nil {
+	if parsed.from, parsed.to, err = parseSpanRange(parameters, "from", "to", parseTime); err != nil {
 		return parsed, err
 	}
 	parsed.readTime, err = parseReadTime(parameters, defaultAggregationTime)
 	return parsed, err
+}
+
+// buildSpanFilter applies the range to the start of the selected spans.
+func (a *aggregation) buildSpanFilter() (query.Filter, error) {
+	if len(a.queries) == 0 {
+		return query.Filter{}, newInvalidError("the parameter q is required")
+	}
+	return query.Filter{Queries: a.queries, SpanFrom: a.from, SpanTo: a.to}, nil
+}
+
+func (a *aggregation) selectStep() (time.Duration, error) {
+	return selectStep(getParameter(a.parameters, "step"), a.to.Sub(a.from))
 }
 
 // parseSpanRange returns a range in whole microseconds. By default it ends with the current second, and lasts defaultRange.
@@ -116,29 +126,55 @@ func (e endpoints) getMetrics(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	step, err := selectStep(parsed.option, parsed.filter.SpanTo.Sub(parsed.filter.SpanFrom))
-	if err != nil {
+	filter, filterErr := parsed.buildSpanFilter()
+	step, stepErr := parsed.selectStep()
+	if err := cmp.Or(filterErr, stepErr); err != nil {
 		return err
 	}
-	metrics, err := query.ComputeMetrics(request.Context(), e.Backend, query.MetricsRequest{Filter: parsed.filter, Step: step, Timeout: parsed.readTime})
+	metrics, err := query.ComputeMetrics(request.Context(), e.Backend, query.MetricsRequest{Filter: filter, Step: step, Timeout: parsed.readTime})
 	if err == nil {
 		httpapi.WriteJSON(writer, http.StatusOK, metrics)
 	}
 	return err
 }
 
-func (e endpoints) compareSpans(writer http.ResponseWriter, request *http.Request) error {
-	parsed, err := parseAggregation(request, false, "limit")
+func (e endpoints) getOverview(writer http.ResponseWriter, request *http.Request) error {
+	parsed, err := parseAggregation(request, false, "step")
 	if err != nil {
 		return err
 	}
-	limit := defaultCompareLimit
-	if parsed.option != "" {
-		if limit, err = strconv.Atoi(parsed.option); err != nil || limit < 1 || limit > maxPageSize {
-			return newInvalidError("parameter limit=%q: expected an integer from 1 to %d", parsed.option, maxPageSize)
+	step, err := parsed.selectStep()
+	if err != nil {
+		return err
+	}
+	filter := query.Filter{Queries: parsed.queries, Traces: model.Query{From: parsed.from, To: parsed.to}}
+	overview, err := query.ComputeOverview(request.Context(), e.Backend, query.OverviewRequest{Filter: filter, Step: step, Timeout: parsed.readTime})
+	if err == nil {
+		httpapi.WriteJSON(writer, http.StatusOK, overview)
+	}
+	return err
+}
+
+func (e endpoints) compareSpans(writer http.ResponseWriter, request *http.Request) error {
+	parsed, err := parseAggregation(request, false, "limit", "triggered_from", "triggered_to")
+	if err != nil {
+		return err
+	}
+	compared := query.CompareRequest{Limit: defaultCompareLimit, Timeout: parsed.readTime}
+	if compared.Filter, err = parsed.buildSpanFilter(); err != nil {
+		return err
+	}
+	if text := getParameter(parsed.parameters, "limit"); text != "" {
+		if compared.Limit, err = strconv.Atoi(text); err != nil || compared.Limit < 1 || compared.Limit > maxPageSize {
+			return newInvalidError("parameter limit=%q: expected an integer from 1 to %d", text, maxPageSize)
 		}
 	}
-	comparison, err := query.Compare(request.Context(), e.Backend, query.CompareRequest{Filter: parsed.filter, Limit: limit, Timeout: parsed.readTime})
+	if getParameter(parsed.parameters, "triggered_from") != "" || getParameter(parsed.parameters, "triggered_to") != "" {
+		if compared.Traces.From, compared.Traces.To, err = parseSpanRange(parsed.parameters, "triggered_from", "triggered_to", parseTime); err != nil {
+			return err
+		}
+	}
+	comparison, err := query.Compare(request.Context(), e.Backend, compared)
 	if err == nil {
 		httpapi.WriteJSON(writer, http.StatusOK, comparison)
 	}

@@ -28,7 +28,7 @@ func TestMetricsAndCompare(t *testing.T) {
 	checkResponse(t, base+"compare?q={status=error}"+spanRange, 200, `"values":[]`, `"origins":[{"service":"shop/web","share":1}]`, `"selected_without_baseline":1`)
 	for path, expected := range map[string]string{
 		"metrics": "q is required", "metrics?q={}": "no metrics function", "compare?q={}|rate()": "retrace metrics", "compare?q={}&step=1s": "unknown parameter",
-		"metrics?q={}|rate()&step=1ms": "more than 2000 steps", "compare?q={}&limit=0": "1 to 1000", "compare?q={}&q={}": "2 values",
+		"metrics?q={}|rate()&step=1ms": "more than 2000 steps", "compare?q={}&limit=0": "1 to 1000", "compare?q={}&limit=1&limit=2": "2 values",
 		"compare?q={}&from=2027-01-15T08:00:00Z&to=2027-01-15T08:00:00Z": "is not before", "compare?q={}&from=0001-01-01T00:00:00Z": "from 1970",
 	} {
 		checkResponse(t, base+path, 400, expected)

@@ -69,6 +69,7 @@ func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
 		"GET /api/v1/traces/{trace_id}": streamEndpoint(e.getTrace),
 		"GET /api/v1/metrics":           endpoint(e.getMetrics),
 		"GET /api/v1/compare":           endpoint(e.compareSpans),
+		"GET /api/v1/overview":          endpoint(e.getOverview),
 		"GET /api/v1/services":          endpoint(e.listServices),
 		"GET /api/v1/operations":        endpoint(e.listOperations),
 

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 	"github.com/dalmora-pay/retrace/internal/query"
+	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
 
 func parseParameters(request *http.Request) (url.Values, error) {
@@ -48,8 +50,33 @@ func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request)
 		return newSearchTimeoutError(search.Timeout, *result.TimedOutAt)
 	}
 	page := buildPage(traces, result, pageSize, startTime)
+	if getParameter(parameters, "failing_span") != "" {
+		if err := e.addFailingSpans(request.Context(), page.Traces); err != nil {
+			return err
+		}
+	}
 	stream := e.newStream(writer, request, jsonContentType)
 	return stream.finishResponse(e.Budget.RunTask(request.Context(), func() error { return json.NewEncoder(stream).Encode(page) }))
+}
+
+// addFailingSpans skips a trace with undecodable spans, which its own page reports.
+func (e endpoints) addFailingSpans(ctx context.Context, summaries []client.Summary) error {
+	const maxSpanCount = 10_000 // A page of larger traces would take seconds to read.
+	var ids []model.TraceID
+	summariesByID := make(map[model.TraceID]*client.Summary)
+	for index := range summaries {
+		if summary := &summaries[index]; summary.HasError && summary.SpanCount <= maxSpanCount {
+			ids = append(ids, summary.TraceID)
+			summariesByID[summary.TraceID] = summary
+		}
+	}
+	return e.Backend.ForEachTrace(ctx, ids, func(id model.TraceID, stored model.StoredTrace) (err error) {
+		summariesByID[id].FailingSpan, err = query.FindFailingSpan(ctx, e.Budget, id, stored)
+		if errors.Is(err, assembly.ErrDamaged) {
+			return nil
+		}
+		return err
+	})
 }
 
 func buildPage(traces *model.Query, result query.SearchResult, pageSize int, startTime time.Time) client.Page {

@@ -35,11 +35,10 @@ func buildSearch(parameters url.Values) (search query.SearchRequest, err error) 
 	if search.Timeout, err = parseReadTime(parameters, defaultSearchTime); err != nil {
 		return search, err
 	}
-	if text := getParameter(parameters, "q"); text != "" {
-		if _, err := parseTraceQL(text, false); err != nil {
-			return search, err
-		}
-		search.Queries = append(search.Queries, text)
+	if search.Queries, err = parseQueries(parameters, false); err != nil {
+		return search, err
+	}
+	if len(search.Queries) > 0 {
 		search.ShownSpanCount = shownSpanCount
 		search.UsesSpanDuration = headerQuery.SlowestFirst
 	}
@@ -104,6 +103,20 @@ func formatNameEquality(kind traceql.FieldKind, name string) string {
 		return traceql.FormatComparison(field, "=~", regexp.QuoteMeta(strings.ToValidUTF8(start, "\uFFFD"))+".*")
 	}
 	return traceql.FormatComparison(field, "=", name)
+}
+
+// parseQueries returns the values of q that are not empty. The first selects the spans, and each other one has to match the trace.
+func parseQueries(parameters url.Values, needsMetric bool) (queries []string, err error) {
+	for _, text := range parameters["q"] {
+		if text = strings.TrimSpace(text); text == "" {
+			continue
+		}
+		if _, err := parseTraceQL(text, needsMetric && len(queries) == 0); err != nil {
+			return nil, err
+		}
+		queries = append(queries, text)
+	}
+	return queries, nil
 }
 
 // parseTraceQL checks a user's query, which has to end with a metrics function exactly if needsMetric is set.

@@ -19,7 +19,8 @@ func runDemo(ctx context.Context, output io.Writer, cluster *localcluster.Cluste
 	for _, node := range cluster.Agents {
 		options.SocketPaths = append(options.SocketPaths, node.SocketPath)
 	}
-	fmt.Fprint(output, "Sample services are running. Every request is traced; only slow and failed ones are triggered and stored.\n\n")
+	fmt.Fprintf(output, "Sample services are running. Every request is traced; only slow and failed ones are triggered and stored.\n"+
+		"One of them has a bad version. %s/incident finds it.\n\n", printer.coordinator.APIURL)
 	if err := demo.Run(ctx, options); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("run the demo: %w", err)
 	}

@@ -34,6 +34,7 @@ const (
 	aggregateKeys
 	aggregateValues
 	aggregateCalls
+	aggregateOverview
 )
 
 // AggregateRequest asks a shard for the cells of one aggregation.
@@ -42,10 +43,12 @@ type AggregateRequest struct {
 	Kind AggregateKind
 	// Timeout is the time after which the shard estimates the result from the traces that it has read.
 	Timeout time.Duration
-	Step    time.Duration `json:",omitempty"` // For aggregateMetric.
+	Step    time.Duration `json:",omitempty"` // For aggregateMetric and aggregateOverview.
 	Field   traceql.Field `json:",omitzero"`  // For aggregateValues.
 	// Operations and Values are the parts of the only keys that aggregateBaseline counts.
 	Operations, Values [][]byte `json:",omitempty"`
+	// CountsEveryTrace includes the traces in which the first query selects no span.
+	CountsEveryTrace bool `json:",omitempty"`
 }
 
 // Aggregate is the result of an AggregateRequest.
@@ -72,19 +75,24 @@ func newCounter(request *AggregateRequest, query *traceql.Query) (*table, traceC
 		return cells, newSelectedCounter(cells), nil
 	case aggregateBaseline:
 		cells.policy = failWhenFull
-		return cells, newBaselineCounter(cells, slices.Concat(request.Operations, request.Values)), nil
+		return cells, newBaselineCounter(cells, slices.Concat(request.Operations, request.Values), convertRange(request.Traces.From, request.Traces.To)), nil
 	case aggregateKeys:
 		return cells, newKeyCounter(cells), nil
 	case aggregateValues:
 		return cells, newValueCounter(cells, request.Field), nil
 	case aggregateCalls:
 		return cells, newCallCounter(cells), nil
+	case aggregateOverview:
+		cells.policy = failWhenFull
+		return cells, newOverviewCounter(cells, request.Traces.From, request.Step), nil
 	}
-	return nil, nil, fmt.Errorf("the kind of aggregation is %d, expected at most %d", request.Kind, aggregateCalls)
+	return nil, nil, fmt.Errorf("the kind of aggregation is %d, expected at most %d", request.Kind, aggregateOverview)
 }
 
-// everySpan is the query whose candidates are all traces.
-var everySpan, _ = traceql.Parse("{}")
+// EverySpan is the query whose candidates are all traces.
+const EverySpan = "{}"
+
+var everySpan, _ = traceql.Parse(EverySpan)
 
 // Aggregate returns the cells of one shard.
 func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRequest) (result Aggregate, err error) {
@@ -97,7 +105,11 @@ func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRe
 	if err != nil {
 		return result, err
 	}
-	s := &scan{engine: e, shard: shard, plan: p, visitsAll: request.Kind == aggregateBaseline, countBytes: cells.countBytes, memory: memoryAccount{limits: e.budget}}
+	if request.Kind == aggregateBaseline {
+		p.Bounds.Accepted = spanindex.AllTimes
+	}
+	visitsAll := request.CountsEveryTrace || request.Kind == aggregateBaseline
+	s := &scan{engine: e, shard: shard, plan: p, visitsAll: visitsAll, countBytes: cells.countBytes, memory: memoryAccount{limits: e.budget}}
 	defer s.memory.release()
 	s.visit = func(trace *scannedTrace) error {
 		cells.weight = float64(trace.getWeight())
@@ -108,7 +120,7 @@ func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRe
 	result.DeferredCount = shard.CountDeferred()
 	selection := p.Selection
 	if s.visitsAll {
-		selection.Queries = []*traceql.Query{everySpan}
+		selection.Queries = append([]*traceql.Query{everySpan}, p.Queries[1:]...)
 	}
 	sampleRate := 0.0
 	order := sampleOrder{shard: shard, selection: &selection, memory: memoryAccount{limits: e.budget}}

@@ -207,7 +207,7 @@ func TestListsOfKeysValuesAndCalls(t *testing.T) {
 
 	calls, err := query.ListCalls(t.Context(), cluster, createFilter(`{ name = "get" }`), noTimeout)
 	require.NoError(t, err)
-	assert.Equal(t, []query.Call{{Parent: "gateway", Child: "cache", Count: 200}}, calls.Items)
+	assert.Equal(t, []client.Call{{Parent: "gateway", Child: "cache", Count: 200}}, calls.Items)
 	calls, err = query.ListCalls(t.Context(), cluster, createFilter("{}"), 0)
 	require.NoError(t, err)
 	assert.True(t, calls.IsPartial)

@@ -35,7 +35,8 @@ var outcomeKeys = []string{
 
 var outcomePrefixes = []string{"error.", "exception.", "otel.status_"}
 
-// CompareRequest asks for the Limit values that most distinguish the selected spans.
+// CompareRequest asks for the Limit values that most distinguish the selected spans. Traces.From and Traces.To restrict only the selected
+// spans, so those of other times are in the baseline.
 type CompareRequest struct {
 	Filter
 	Limit   int
@@ -201,9 +202,24 @@ func (c *comparison) rankValues() []*comparedValue {
 	ranked = slices.DeleteFunc(ranked, func(value *comparedValue) bool { return value.score <= 0 })
 	slices.SortFunc(ranked, func(a, b *comparedValue) int {
 		// Sums in another order differ in their last bits.
-		return cmp.Or(cmp.Compare(float32(b.score), float32(a.score)), cmp.Compare(a.key, b.key), cmp.Compare(a.scope, b.scope), cmp.Compare(a.typedText, b.typedText))
+		return cmp.Or(cmp.Compare(float32(b.score), float32(a.score)), cmp.Compare(a.getTieRank(), b.getTieRank()), cmp.Compare(a.key, b.key), cmp.Compare(a.scope, b.scope), cmp.Compare(a.typedText, b.typedText))
 	})
 	return ranked
+}
+
+// getTieRank orders the values that the same spans have. A canary has its own version, pod and port, and the version explains the others.
+func (v *comparedValue) getTieRank() int {
+	switch {
+	case v.key == "service.version":
+		return 0
+	case v.isOfProcess():
+		return 1
+	}
+	return 2
+}
+
+func (v *comparedValue) isOfProcess() bool {
+	return v.scope == traceql.FieldHost || v.scope == traceql.FieldResourceAttribute && v.key != "service.name"
 }
 
 // addSelected adds the cell of a value in one operation. If that has no other span, nothing shows that the value is unusual for it.
@@ -219,8 +235,7 @@ func (c *comparison) addSelected(value *comparedValue, cell *Cell, operation, va
 	}
 	service, allProcesses := splitKey(cell.Key)[0], c.baseline.cells[everyOperation]
 	isOrigin := slices.ContainsFunc(c.Origins, func(origin client.Origin) bool { return origin.Service == service && origin.Share >= minOriginShare })
-	isOfProcess := value.scope == traceql.FieldHost || value.scope == traceql.FieldResourceAttribute && value.key != "service.name"
-	if !isOrigin || !isOfProcess || !c.operations[operation] || allProcesses == nil {
+	if !isOrigin || !value.isOfProcess() || !c.operations[operation] || allProcesses == nil {
 		value.expectedCount += cell.Count
 	} else if others := c.baseline.cells[everyOperation+valueKey]; others != nil {
 		value.addExpected(total.Count, others, allProcesses)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/query/spanindex"
 	"github.com/dalmora-pay/retrace/internal/traceql"
 )
 
@@ -53,6 +54,9 @@ func (c *valueCounter) startTrace(trace *scannedTrace) error {
 			return
 		}
 		for key, attribute := range span.IterateAttributes(traceql.FieldSpanAttribute) {
+			if isSourcePort(span, key) {
+				continue
+			}
 			for _, value := range traceql.AppendAttributeValues(c.values[:0], attribute) {
 				c.rootValues = append(c.rootValues, rootValue{string(key), value.Clone()})
 			}
@@ -97,11 +101,21 @@ func (c *valueCounter) addAttributes(span *traceql.Span, scope traceql.FieldKind
 		if scope == traceql.FieldSpanAttribute {
 			c.spanKeys = append(c.spanKeys, key)
 		}
+		if isSourcePort(span, key) {
+			continue
+		}
 		c.values = traceql.AppendAttributeValues(c.values[:0], attribute)
 		for _, value := range c.values {
 			addValue(c, scope, key, value)
 		}
 	}
+}
+
+// isSourcePort reports whether an attribute has the port from which a caller connected. The requests of one connection share it, so it
+// would stand out in any short selection, and it explains nothing.
+func isSourcePort(span *traceql.Span, key []byte) bool {
+	isPeerPort := string(key) == "network.peer.port" || string(key) == "net.sock.peer.port"
+	return string(key) == "client.port" || isPeerPort && span.Fields.Kind == otlp.SpanKindServer
 }
 
 // addValue leaves out long values, such as stack traces, which nobody would put in a condition.
@@ -132,14 +146,15 @@ func newSelectedCounter(cells *table) traceCounter {
 			}
 		})
 		cells.startSpan() // A trace counts once for each service.
-		for _, service := range origins.listServices() {
-			cells.addSpan(appendKeyPart(nil, service), 0)
+		for _, origin := range origins.listOrigins() {
+			cells.addSpan(appendKeyPart(nil, origin.service), 0)
 		}
 		return err
 	}
 }
 
-func newBaselineCounter(cells *table, keyParts [][]byte) traceCounter {
+// newBaselineCounter takes the spans of a trace as selected only if selectedAccepted has its first trigger.
+func newBaselineCounter(cells *table, keyParts [][]byte, selectedAccepted spanindex.Range) traceCounter {
 	counter := valueCounter{cells: cells, isCounted: make(map[string]bool)}
 	for _, part := range keyParts {
 		counter.isCounted[string(part)] = true
@@ -149,9 +164,9 @@ func newBaselineCounter(cells *table, keyParts [][]byte) traceCounter {
 		if err := counter.startTrace(trace); err != nil {
 			return err
 		}
-		isFirst := true
+		isFirst, canBeSelected := true, selectedAccepted.Contains(trace.header.AcceptedAtUnixMicro)
 		return trace.forEachSpan(func(span *traceql.Span, isSelected bool) {
-			if isSelected || !trace.isInRange(span) {
+			if isSelected && canBeSelected || !trace.isInRange(span) {
 				return
 			}
 			counter.addSpan(span)
@@ -162,43 +177,4 @@ func newBaselineCounter(cells *table, keyParts [][]byte) traceCounter {
 			}
 		})
 	}
-}
-
-// originFinder finds the selected spans of a trace that have no selected descendant. An error or a delay starts there, and the
-// selected spans above them only pass it on.
-type originFinder struct {
-	parentIDs map[otlp.SpanID]otlp.SpanID
-	selected  []selectedSpan
-}
-
-type selectedSpan struct {
-	id      otlp.SpanID
-	service string
-}
-
-func (f *originFinder) addSpan(span *traceql.Span, isSelected bool) {
-	if f.parentIDs == nil {
-		f.parentIDs = make(map[otlp.SpanID]otlp.SpanID)
-	}
-	if !span.Fields.IsRoot() {
-		f.parentIDs[span.Fields.SpanID] = span.Fields.ParentSpanID
-	}
-	if isSelected {
-		f.selected = append(f.selected, selectedSpan{span.Fields.SpanID, string(shortenLabel(otlp.GetServiceName(span.Source)))})
-	}
-}
-
-func (f *originFinder) listServices() (services []string) {
-	isAncestor := make(map[otlp.SpanID]bool)
-	for _, span := range f.selected {
-		for id, hasParent := f.parentIDs[span.id]; hasParent && !isAncestor[id]; id, hasParent = f.parentIDs[id] {
-			isAncestor[id] = true
-		}
-	}
-	for _, span := range f.selected {
-		if !isAncestor[span.id] {
-			services = append(services, span.service)
-		}
-	}
-	return services
 }

@@ -48,7 +48,7 @@ type scan struct {
 	isNeeded func(*model.TraceHeader) bool
 	// visit receives each trace that matches.
 	visit func(*scannedTrace) error
-	// visitsAll makes it receive the traces in which the queries select nothing too.
+	// visitsAll makes it receive the traces in which the first query selects nothing too.
 	visitsAll bool
 
 	// countBytes, unless it is nil, returns the size of what visit has collected.

@@ -88,6 +88,9 @@ func (trace *testTrace) addSpan(span *traceql.Span) {
 	header.StartUnixNano = interval.StartUnixNano
 	header.EndUnixNano = interval.EndUnixNano
 	header.Terms = model.AppendTerm(header.Terms, model.TermService, service)
+	if span.Fields.StatusCode == otlp.StatusError {
+		header.Terms = model.AppendTerm(header.Terms, model.TermError, "")
+	}
 	if span.Fields.IsRoot() {
 		header.Terms = model.AppendTerm(header.Terms, model.TermRoot, string(service)+model.TermSeparator+string(span.Fields.Name))
 	}

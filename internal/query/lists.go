@@ -96,12 +96,6 @@ func ListValues(ctx context.Context, cluster Cluster, filter Filter, field trace
 	return listItems(ctx, cluster, request, func(parts []string, _ *Cell) TypedText { return TypedText{traceql.Type(parts[0][0]), parts[1]} })
 }
 
-// Call counts the selected spans of the service Child whose parent is a span of another service.
-type Call struct {
-	Parent, Child     string
-	Count, ErrorCount float64
-}
-
 func newCallCounter(cells *table) traceCounter {
 	var key []byte
 	return func(trace *scannedTrace) error {
@@ -133,8 +127,8 @@ func newCallCounter(cells *table) traceCounter {
 }
 
 // ListCalls returns the calls between services that end in a selected span.
-func ListCalls(ctx context.Context, cluster Cluster, filter Filter, timeout time.Duration) (List[Call], error) {
-	return listItems(ctx, cluster, AggregateRequest{Filter: filter, Kind: aggregateCalls, Timeout: timeout}, func(parts []string, cell *Cell) Call {
-		return Call{parts[0], parts[1], cell.Count, cell.Sum}
+func ListCalls(ctx context.Context, cluster Cluster, filter Filter, timeout time.Duration) (List[client.Call], error) {
+	return listItems(ctx, cluster, AggregateRequest{Filter: filter, Kind: aggregateCalls, Timeout: timeout}, func(parts []string, cell *Cell) client.Call {
+		return client.Call{Parent: parts[0], Child: parts[1], Count: cell.Count, ErrorCount: cell.Sum}
 	})
 }

@@ -117,12 +117,13 @@ func ComputeMetrics(ctx context.Context, cluster Cluster, request MetricsRequest
 		return nil, err
 	}
 	builder := seriesBuilder{metric: p.Queries[0].Metric, request: &request, cells: merged.cells, isSampled: merged.sample.IsSampled}
-	totals := builder.listTotals()
-	pointCount := len(totals) * builder.countSteps() * max(len(builder.metric.Quantiles), 1)
+	totals := listTotals(merged.cells)
+	stepCount := countSteps(request.SpanFrom, request.SpanTo, request.Step)
+	pointCount := len(totals) * stepCount * max(len(builder.metric.Quantiles), 1)
 	if merged.isOverflowed || pointCount > maxPointCount {
 		return nil, &LimitError{fmt.Sprintf(
 			"the result has at least %d series of %d steps, which is too many: group by fewer or coarser attributes, add a condition, or use a longer step",
-			len(totals), builder.countSteps())}
+			len(totals), stepCount)}
 	}
 	result := &client.Metrics{
 		From: request.SpanFrom.UTC(), To: request.SpanTo.UTC(), StepMS: convertToMilliseconds(request.Step), Sample: merged.sample, Series: []client.Series{},
@@ -149,13 +150,20 @@ type seriesBuilder struct {
 
 var totalSuffix = string(appendKeyPart(nil, totalStep))
 
-func (b *seriesBuilder) countSteps() int {
-	return int((b.request.SpanTo.Sub(b.request.SpanFrom)-1)/b.request.Step) + 1
+func countSteps(from, to time.Time, step time.Duration) int { return int((to.Sub(from)-1)/step) + 1 }
+
+// findStepCell returns the cell of one step in the series of total, or nil.
+func findStepCell(cells map[string]*Cell, total *Cell, step int) *Cell {
+	labelKey := slices.Clip(total.Key[:len(total.Key)-len(totalSuffix)])
+	return cells[string(appendKeyPart(labelKey, strconv.Itoa(step)))]
 }
 
+// convertToError returns half the width of the 95% confidence interval.
+func convertToError(variance float64) float64 { return confidenceFactor * math.Sqrt(max(variance, 0)) }
+
 // listTotals returns one cell for each series.
-func (b *seriesBuilder) listTotals() []*Cell {
-	totals := slices.DeleteFunc(slices.Collect(maps.Values(b.cells)), func(cell *Cell) bool { return !strings.HasSuffix(string(cell.Key), totalSuffix) })
+func listTotals(cells map[string]*Cell) []*Cell {
+	totals := slices.DeleteFunc(slices.Collect(maps.Values(cells)), func(cell *Cell) bool { return !strings.HasSuffix(string(cell.Key), totalSuffix) })
 	slices.SortFunc(totals, func(a, b *Cell) int { return cmp.Or(cmp.Compare(b.Count, a.Count), slices.Compare(a.Key, b.Key)) })
 	return totals
 }
@@ -180,10 +188,9 @@ func (b *seriesBuilder) buildSeries(total *Cell, quantile float64) client.Series
 			series.Labels[names[index]] = label[1:]
 		}
 	}
-	labelKey := total.Key[:len(total.Key)-len(totalSuffix)]
-	for step := range b.countSteps() {
+	for step := range countSteps(from, to, b.request.Step) {
 		start := from.Add(time.Duration(step) * b.request.Step)
-		if cell := b.cells[string(appendKeyPart(slices.Clip(labelKey), strconv.Itoa(step)))]; cell != nil {
+		if cell := findStepCell(b.cells, total, step); cell != nil {
 			series.Points = append(series.Points, client.Point{Time: start.UTC(), Estimate: b.estimate(cell, quantile, min(b.request.Step, to.Sub(start)))})
 		} else if b.isCount() {
 			series.Points = append(series.Points, client.Point{Time: start.UTC()})
@@ -215,7 +222,7 @@ func (b *seriesBuilder) estimate(cell *Cell, quantile float64, duration time.Dur
 	case traceql.FunctionQuantileOverTime:
 		return b.estimateQuantile(cell, quantile)
 	}
-	return client.Estimate{Value: value, Error: confidenceFactor * math.Sqrt(max(variance, 0)), TraceCount: cell.TraceCount}
+	return client.Estimate{Value: value, Error: convertToError(variance), TraceCount: cell.TraceCount}
 }
 
 // estimateQuantile takes the error from the quantiles at both ends of the confidence interval of the rank.

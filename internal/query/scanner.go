@@ -104,7 +104,7 @@ func (s *traceScanner) checkWithoutSpans(ctx context.Context, candidate spaninde
 	return err == nil && s.plan.matchesStatus(described), err
 }
 
-// scanTrace returns nil unless the trace matches. With keepsUnselected it needs to satisfy only the conditions on whole traces.
+// scanTrace returns nil unless the trace matches. With keepsUnselected the first query need not select a span.
 func (s *traceScanner) scanTrace(ctx context.Context, candidate spanindex.Candidate, stored model.StoredTrace, keepsUnselected bool) (*scannedTrace, error) {
 	header := getHeader(stored)
 	if !s.plan.matchesHeader(candidate, header) {
@@ -120,8 +120,17 @@ func (s *traceScanner) scanTrace(ctx context.Context, candidate spanindex.Candid
 		return nil, err
 	}
 	trace := &scannedTrace{ctx: ctx, scanner: s, header: header, described: described, shared: getSharedFields(header, described)}
-	if trace.selected, err = s.selectSpans(trace); err != nil || len(trace.selected) == 0 && !keepsUnselected {
+	if err := s.evaluateSpans(trace); err != nil {
 		return nil, err
+	}
+	for _, evaluator := range s.evaluators[1:] {
+		if len(evaluator.SelectSpans()) == 0 {
+			return nil, nil
+		}
+	}
+	trace.selected = slices.DeleteFunc(s.evaluators[0].SelectSpans(), func(index int) bool { return !s.isInRange[index] })
+	if len(trace.selected) == 0 && !keepsUnselected {
+		return nil, nil
 	}
 	return trace, nil
 }
@@ -172,26 +181,17 @@ func getSharedFields(header *model.TraceHeader, described *client.Trace) traceql
 	return shared
 }
 
-func (s *traceScanner) selectSpans(trace *scannedTrace) ([]int, error) {
+func (s *traceScanner) evaluateSpans(trace *scannedTrace) error {
 	s.isInRange = s.isInRange[:0]
 	for _, evaluator := range s.evaluators {
 		evaluator.Reset()
 	}
-	err := trace.forEachSpan(func(span *traceql.Span, _ bool) {
+	return trace.forEachSpan(func(span *traceql.Span, _ bool) {
 		s.isInRange = append(s.isInRange, trace.isInRange(span))
 		for _, evaluator := range s.evaluators {
 			evaluator.AddSpan(span)
 		}
 	})
-	if err != nil {
-		return nil, err
-	}
-	for _, evaluator := range s.evaluators[1:] {
-		if len(evaluator.SelectSpans()) == 0 {
-			return nil, nil
-		}
-	}
-	return slices.DeleteFunc(s.evaluators[0].SelectSpans(), func(index int) bool { return !s.isInRange[index] }), nil
 }
 
 // getWeight returns the count of requests for which the trace stands. A trigger with a lower weight would have stored it anyway.

@@ -202,7 +202,9 @@ func (s *shardSearch) addTrace(trace *scannedTrace) error {
 	err := trace.forEachSelectedSpan(func(span *traceql.Span) {
 		longest = max(longest, span.GetDuration())
 		if len(summary.MatchedSpans) < s.request.ShownSpanCount {
-			summary.MatchedSpans = append(summary.MatchedSpans, describeSpan(span, trace.getStart(span), s.plan.Queries[0]))
+			described := describeSpan(span, trace.getStart(span))
+			described.Attributes = describeAttributes(span, s.plan.Queries[0])
+			summary.MatchedSpans = append(summary.MatchedSpans, described)
 		}
 	})
 	if s.request.CountsSpans && err == nil {
@@ -227,24 +229,28 @@ func convertToMilliseconds(duration time.Duration) float64 {
 	return float64(duration) / float64(time.Millisecond)
 }
 
-// describeSpan shows the attributes that query selects or tests.
-func describeSpan(span *traceql.Span, startUnixMicro int64, query *traceql.Query) client.MatchedSpan {
-	described := client.MatchedSpan{
+func describeSpan(span *traceql.Span, startUnixMicro int64) client.MatchedSpan {
+	return client.MatchedSpan{
 		SpanID: hex.EncodeToString(span.Fields.SpanID[:]), Name: shortenText(span.Fields.Name), Service: shortenText(otlp.GetServiceName(span.Source)),
 		Host: string(span.Host), HasError: span.Fields.StatusCode == otlp.StatusError,
 		Start: convertTime(startUnixMicro), DurationMS: convertToMilliseconds(span.GetDuration()),
+		StatusMessage: shortenText(otlp.GetStatusMessage(span.Encoded)),
 	}
+}
+
+// describeAttributes returns those that query selects or tests.
+func describeAttributes(span *traceql.Span, query *traceql.Query) (attributes map[string]string) {
 	for _, field := range slices.AppendSeq(slices.Clone(query.Selected), query.IterateFields()) {
 		value := field.GetValue(span)
 		if value.Type == traceql.TypeNil || !field.IsAttribute() && !slices.Contains(query.Selected, field) {
 			continue
 		}
-		if described.Attributes == nil {
-			described.Attributes = make(map[string]string)
+		if attributes == nil {
+			attributes = make(map[string]string)
 		}
-		described.Attributes[field.String()] = shortenText(value.AppendText(nil))
+		attributes[field.String()] = shortenText(value.AppendText(nil))
 	}
-	return described
+	return attributes
 }
 
 func shortenText(text []byte) string {

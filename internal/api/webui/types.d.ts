@@ -73,9 +73,37 @@ interface Summary {
   root_name?: string;
   services: string[];
   trigger_names: string[];
-  matched_spans?: { span_id: string; name: string; service: string; duration_ms: number }[];
+  matched_spans?: MatchedSpan[];
+  failing_span?: MatchedSpan;
 }
+interface MatchedSpan { span_id: string; name: string; service: string; host: string; duration_ms: number; status_message?: string }
 interface ResultPage { traces: Summary[]; next_page_token?: string; timed_out?: boolean; covered_from?: string }
+
+interface Sample { sampled: boolean; weighted?: boolean; traces_read: number; deferred_traces?: number }
+interface TraceCounts { name?: string; count: number; error?: number; failed_count: number; steps: number[]; failed_steps: number[] }
+interface DurationCounts extends TraceCounts { min_ms: number; max_ms: number }
+interface Call { parent: string; child: string; count: number; error_count: number }
+interface Overview {
+  sample: Sample;
+  total: TraceCounts;
+  triggers: TraceCounts[];
+  failing_services: TraceCounts[];
+  durations: DurationCounts[];
+  calls: Call[];
+  calls_partial?: boolean;
+}
+interface ComparedValue { key: string; value: string; condition: string; selected_share: number; baseline_share: number; of_root?: boolean }
+interface Comparison {
+  values: ComparedValue[];
+  outcomes: ComparedValue[];
+  origins: { service: string; share: number }[];
+  selected_spans: number;
+  baseline_spans: number;
+  selected_without_baseline: number;
+  selected_sample: Sample;
+}
+/** The fields of the incident page's URL that select some of its traces. start and end bound the time of the trigger. */
+interface TraceSelection { failing?: string; trigger?: string; min_ms?: string; max_ms?: string; start?: string; end?: string }
 
 interface CoordinatorStatus {
   name: string; address: string; zone?: string; reachable: boolean; ready: boolean; reason?: string; version: string; settings_revision: number;

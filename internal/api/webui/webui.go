@@ -35,7 +35,7 @@ func buildContentSecurityPolicy() string {
 // Register adds the pages and their files to mux.
 func Register(mux *http.ServeMux) {
 	page := strings.Replace(pageTemplate, ` src="/static/main.js">`, ">"+loaderScript, 1)
-	for _, pattern := range []string{"GET /{$}", "GET /traces/{trace_id}", "GET /cluster"} {
+	for _, pattern := range []string{"GET /{$}", "GET /traces/{trace_id}", "GET /cluster", "GET /incident"} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			setHeaders(writer)
 			http.ServeContent(writer, request, "index.html", time.Time{}, strings.NewReader(page))

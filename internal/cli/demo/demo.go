@@ -5,7 +5,8 @@
 //	                          ─HTTP─> card-gateway
 //	                          ─gRPC─> ledger
 //
-// checkout triggers slow requests and card-gateway triggers failed ones. No other request is stored.
+// checkout triggers slow requests and card-gateway triggers failed ones. No other request is stored. card-gateway runs in two
+// versions, and only the newer one fails, which the incident page finds.
 package demo
 
 import (
@@ -22,10 +23,9 @@ import (
 const (
 	requestInterval = 50 * time.Millisecond
 	requestTimeout  = 5 * time.Second
-	// In each cycle of requests, one is slow and one fails.
-	cycleRequestCount  = 80
-	slowRequestIndex   = 5
-	failedRequestIndex = 30
+	// One request in each slowInterval is slow. One in each canaryInterval goes to the bad version, which fails every other one.
+	slowInterval   = 20
+	canaryInterval = 10
 
 	maxUnreportedTriggers = 64
 )

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/sdk/resource"
 	"go.opentelemetry.io/otel/trace"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -34,12 +35,11 @@ type operation func(context.Context, paymentNumber) error
 
 // deployment owns the providers, servers and connections of the services. Setup errors accumulate in err.
 type deployment struct {
-	socketPaths  []string
-	triggers     chan Trigger
-	serviceCount int
-	cleanups     []func()
-	servers      sync.WaitGroup
-	err          error
+	socketPaths []string
+	triggers    chan Trigger
+	cleanups    []func()
+	servers     sync.WaitGroup
+	err         error
 }
 
 func (d *deployment) stopServices() {
@@ -66,9 +66,10 @@ type service struct {
 	provider *sdk.Provider
 }
 
-func (d *deployment) addService(ctx context.Context, name string) *service {
-	provider := sdk.NewProvider(sdk.WithServiceName(name), sdk.WithSocketPath(d.socketPaths[d.serviceCount%len(d.socketPaths)]))
-	d.serviceCount++
+// addService starts one version of a service on the agent at hostIndex, modulo their count.
+func (d *deployment) addService(ctx context.Context, name, version string, hostIndex int) *service {
+	provider := sdk.NewProvider(sdk.WithServiceName(name), sdk.WithSocketPath(d.socketPaths[hostIndex%len(d.socketPaths)]),
+		sdk.WithResource(resource.NewSchemaless(attribute.String("service.version", version))))
 	d.cleanups = append(d.cleanups, func() {
 		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
@@ -99,8 +100,18 @@ func runHandler(ctx context.Context, handler operation, payment paymentNumber) e
 	return err
 }
 
-// serveHTTP returns the URL for postPayment.
-func (s *service) serveHTTP(path string, handler operation) string {
+// serveOperation returns the URL for postPayment.
+func (s *service) serveOperation(path string, handler operation) string {
+	return s.serveHTTP(path, s.newHTTPHandler(path, handler))
+}
+
+// serveHTTP returns the URL of path.
+func (d *deployment) serveHTTP(path string, handler http.Handler) string {
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: requestTimeout}
+	return "http://" + d.startServer(server.Serve, func() { _ = server.Close() }) + path
+}
+
+func (s *service) newHTTPHandler(path string, handler operation) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+path+"/{payment}", func(writer http.ResponseWriter, request *http.Request) {
 		if number, err := strconv.Atoi(request.PathValue("payment")); err != nil {
@@ -109,8 +120,7 @@ func (s *service) serveHTTP(path string, handler operation) string {
 			http.Error(writer, err.Error(), http.StatusBadGateway)
 		}
 	})
-	server := &http.Server{Handler: retracehttp.NewHandler(s.provider, mux, "POST "+path), ReadHeaderTimeout: requestTimeout}
-	return "http://" + s.startServer(server.Serve, func() { _ = server.Close() }) + path
+	return retracehttp.NewHandler(s.provider, mux, "POST "+path)
 }
 
 func (s *service) connectHTTP(url string) operation {

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"path"
+	"strconv"
 	"time"
 
 	"go.opentelemetry.io/otel/attribute"
@@ -22,15 +25,22 @@ func (n paymentNumber) formatID() string { return fmt.Sprintf("pay_%06d", n) }
 
 // startPaymentServices returns the URL of the checkout service.
 func startPaymentServices(ctx context.Context, d *deployment) string {
-	checkout, payments := d.addService(ctx, "checkout"), d.addService(ctx, "payments")
-	fraud, gateway, ledger := d.addService(ctx, "fraud"), d.addService(ctx, "card-gateway"), d.addService(ctx, "ledger")
+	checkout := d.addService(ctx, "checkout", "3.2.0", 0)
+	payments := d.addService(ctx, "payments", "5.0.1", 1)
+	fraud := d.addService(ctx, "fraud", "0.9.4", 2)
+	gateway := d.addService(ctx, "card-gateway", "1.4.0", 3)
+	canary := d.addService(ctx, "card-gateway", "1.5.0", 3)
+	ledger := d.addService(ctx, "ledger", "2.7.3", 4)
 
+	const authorizationsPath = "/authorizations"
+	authorizationsURL := d.serveHTTP(authorizationsPath, balanceRequests(
+		gateway.newHTTPHandler(authorizationsPath, gateway.authorizeCard), canary.newHTTPHandler(authorizationsPath, canary.authorizeCardWithDefect)))
 	steps := []operation{
 		payments.connectGRPC(fraud.serveGRPC("payments.Fraud", "Score", fraud.scorePayment)),
-		payments.connectHTTP(gateway.serveHTTP("/authorizations", gateway.authorizeCard)),
+		payments.connectHTTP(authorizationsURL),
 		payments.connectGRPC(ledger.serveGRPC("payments.Ledger", "Post", ledger.postEntries)),
 	}
-	charge := checkout.connectHTTP(payments.serveHTTP("/charges", func(ctx context.Context, payment paymentNumber) error {
+	charge := checkout.connectHTTP(payments.serveOperation("/charges", func(ctx context.Context, payment paymentNumber) error {
 		payments.simulateQuery(ctx, "INSERT", "charges", 2*time.Millisecond)
 		for _, step := range steps {
 			if err := step(ctx, payment); err != nil {
@@ -39,7 +49,7 @@ func startPaymentServices(ctx context.Context, d *deployment) string {
 		}
 		return nil
 	}))
-	return checkout.serveHTTP("/checkouts", func(ctx context.Context, payment paymentNumber) error {
+	return checkout.serveOperation("/checkouts", func(ctx context.Context, payment paymentNumber) error {
 		start := time.Now()
 		checkout.simulateQuery(ctx, "SELECT", "carts", 2*time.Millisecond)
 		err := charge(ctx, payment)
@@ -50,9 +60,20 @@ func startPaymentServices(ctx context.Context, d *deployment) string {
 	})
 }
 
+// balanceRequests stands for the load balancer in front of two versions of a service.
+func balanceRequests(stable, canary http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if payment, err := strconv.Atoi(path.Base(request.URL.Path)); err == nil && payment%canaryInterval == 0 {
+			canary.ServeHTTP(writer, request)
+		} else {
+			stable.ServeHTTP(writer, request)
+		}
+	})
+}
+
 func (s *service) scorePayment(ctx context.Context, payment paymentNumber) error {
 	s.simulateQuery(ctx, "SELECT", "risk_features", 3*time.Millisecond)
-	if payment%cycleRequestCount == slowRequestIndex {
+	if payment%slowInterval == slowInterval/4 {
 		trace.SpanFromContext(ctx).AddEvent("feature cache miss")
 		s.simulateQuery(ctx, "SELECT", "card_history", slowThreshold)
 	}
@@ -60,14 +81,19 @@ func (s *service) scorePayment(ctx context.Context, payment paymentNumber) error
 	return nil
 }
 
-func (s *service) authorizeCard(ctx context.Context, payment paymentNumber) error {
-	start := time.Now()
+func (s *service) authorizeCard(ctx context.Context, _ paymentNumber) error {
 	s.simulateWork(ctx, "request issuer authorization", 15*time.Millisecond)
-	if payment%cycleRequestCount == failedRequestIndex {
+	return nil
+}
+
+func (s *service) authorizeCardWithDefect(ctx context.Context, payment paymentNumber) error {
+	start := time.Now()
+	err := s.authorizeCard(ctx, payment)
+	if payment%(2*canaryInterval) == canaryInterval {
 		s.submitTrigger(ctx, "payment_failed", start)
 		return errIssuerUnavailable
 	}
-	return nil
+	return err
 }
 
 func (s *service) postEntries(ctx context.Context, _ paymentNumber) error {

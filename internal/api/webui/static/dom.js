@@ -18,6 +18,14 @@ export function createElement(selector, properties = {}, ...children) {
   return /** @type {never} */ (element);
 }
 
+/** @param {string} tag @param {Record<string, string | number>} attributes @param {Child[]} children */
+export function createSVGElement(tag, attributes, ...children) {
+  const element = document.createElementNS('http://www.w3.org/2000/svg', tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.append(...listNodes(children));
+  return element;
+}
+
 /** @param {Child} child @returns {Node[]} */
 function listNodes(child) {
   if (Array.isArray(child)) return child.flatMap(listNodes);
@@ -44,12 +52,17 @@ export function updateChildren(parent, ...children) {
     const current = currentNodes[index];
     if (!current) parent.appendChild(node);
     else if (current.nodeName !== node.nodeName) current.replaceWith(node);
-    else if (current instanceof HTMLElement && node instanceof HTMLElement) updateElement(current, node);
+    else if (isElement(current) && isElement(node)) updateElement(current, node);
     else if (current.nodeValue !== node.nodeValue) current.nodeValue = node.nodeValue;
   });
 }
 
-/** @param {HTMLElement} current @param {HTMLElement} updated */
+/** @param {Node} node */
+function isElement(node) {
+  return node instanceof HTMLElement || node instanceof SVGElement;
+}
+
+/** @param {HTMLElement | SVGElement} current @param {HTMLElement | SVGElement} updated */
 function updateElement(current, updated) {
   for (const name of new Set([...current.getAttributeNames(), ...updated.getAttributeNames()])) {
     const value = updated.getAttribute(name);

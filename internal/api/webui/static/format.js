@@ -32,6 +32,16 @@ export function formatCount(count) {
   return count.toLocaleString(undefined, { maximumFractionDigits: count < 100 ? 1 : 0 });
 }
 
+/** @param {TraceCounts} counts */
+export function formatEstimate({ count, error }) {
+  return error ? `${formatCount(count)} ± ${formatCount(error)}` : formatCount(count);
+}
+
+/** @param {number} share From 0 to 1. */
+export function formatShare(share) {
+  return share.toLocaleString(undefined, { style: 'percent', maximumFractionDigits: share < 0.1 || share > 0.99 ? 1 : 0 });
+}
+
 /** @param {string[]} names @param {number} maxCount */
 export function formatList(names, maxCount) {
   const omittedCount = names.length - maxCount;

@@ -3,6 +3,7 @@
 import { createErrorNotice, retryWhileUnavailable } from './api.js';
 import { showClusterPage } from './cluster-page.js';
 import { getElement, updateChildren } from './dom.js';
+import { showIncidentPage } from './incident-page.js';
 import { createLookupForm } from './lookup.js';
 import { showSearchPage } from './search-page.js';
 import { discardPageAfterSignOut, signOutButton } from './token.js';
@@ -10,9 +11,9 @@ import { showTracePage } from './trace-page.js';
 
 const container = getElement('main');
 const [, section, traceID] = location.pathname.split('/');
-const showPage = { traces: showTracePage, cluster: showClusterPage }[section] ?? showSearchPage;
+const showPage = { traces: showTracePage, incident: showIncidentPage, cluster: showClusterPage }[section] ?? showSearchPage;
 
 discardPageAfterSignOut();
-getElement(section === 'cluster' ? 'nav a[href="/cluster"]' : 'nav a[href="/"]').ariaCurrent = 'page';
+getElement(`nav a[href="/${section === 'traces' ? '' : section}"]`).ariaCurrent = 'page';
 getElement('.top-bar').append(signOutButton, createLookupForm());
 retryWhileUnavailable(() => showPage(container, traceID), (error) => updateChildren(container, createErrorNotice('The page could not be loaded', error)));

@@ -49,7 +49,7 @@ export function buildQuery(fields) {
 function listExtraFields(fields) {
   const names = [...fields.keys()];
   return [...fields].filter(([name], index) =>
-    name === 'confirmed_loss' || name === 'read_time' || (['trigger', 'service', 'attribute'].includes(name) && names.indexOf(name) < index));
+    name === 'confirmed_loss' || name === 'read_time' || (['q', 'trigger', 'service', 'attribute'].includes(name) && names.indexOf(name) < index));
 }
 
 /** Returns the value of a datetime-local input. @param {string | null} text */
@@ -79,7 +79,7 @@ function submitSearch(form, initialFields) {
     if (text && !TIME_BOUNDS.includes(name)) fields.append(name, text);
     else if (text && values.get('range') === 'custom') fields.set(name, convertToUTC(text, initialFields.get(name)));
   }
-  location.assign(`/?${fields}`);
+  location.assign(`${location.pathname}?${fields}`);
 }
 
 /** Suggestions are optional: any name can be typed, and the search itself reports a failure. @param {HTMLInputElement} input @param {string} path */
@@ -96,21 +96,54 @@ export function quoteValue(value) {
   return /^[\s"]|\s$/.test(value) ? `"${value}"` : value;
 }
 
-/** The fields are the form's default values, so form.reset() restores them. @param {HTMLElement} container @param {URLSearchParams} fields */
+/** @param {URLSearchParams} fields @param {Record<string, string>} labels Those of the ranges. */
+function createRangeControls(fields, labels) {
+  /** @param {string} name */
+  const createTimeInput = (name) => createElement('input', { name, type: 'datetime-local', step: 1, defaultValue: convertToLocalTime(fields.get(name)) });
+  const range = getRange(fields);
+  return {
+    Triggered: createSelect({ name: 'range' }, Object.hasOwn(labels, range) ? labels : { ...labels, [range]: `Last ${range}` }, range),
+    [`From (${TIME_ZONE})`]: createTimeInput('from'),
+    [`To (${TIME_ZONE})`]: createTimeInput('to'),
+  };
+}
+
+/**
+ * The fields are the form's default values, so form.reset() restores them.
+ * @param {HTMLElement} container @param {URLSearchParams} fields @param {Record<string, HTMLElement>} controlByLabel @param {Child[]} others
+ */
+function showForm(container, fields, controlByLabel, ...others) {
+  const form = createElement('form', { className: 'card filters', autocomplete: 'off' },
+    Object.entries(controlByLabel).map(([label, control]) => createElement('label', {}, label, control)), others);
+  form.addEventListener('submit', (event) => {
+    event.preventDefault();
+    submitSearch(form, fields);
+  });
+  container.replaceChildren(form);
+  // The back/forward cache restores the form as it was submitted, which is the next search.
+  addEventListener('pageshow', ({ persisted }) => persisted && form.reset());
+  return form;
+}
+
+/** Shows the form of the incident page. @param {HTMLElement} container @param {URLSearchParams} fields */
+export function showScopeForm(container, fields) {
+  const form = showForm(container, fields, {
+    'Only the traces that match this TraceQL': createElement('input', { name: 'q', placeholder: '{ resource.service.name = "payments" }', defaultValue: fields.get('q') ?? '' }),
+    ...createRangeControls(fields, Object.fromEntries(Object.entries(RANGE_LABELS).filter(([range]) => range))),
+  }, createElement('button.primary', {}, 'Apply'));
+  form.classList.add('scope');
+}
+
+/** @param {HTMLElement} container @param {URLSearchParams} fields */
 export function showSearchForm(container, fields) {
   /** @param {string} name @param {string} placeholder */
   const createInput = (name, placeholder) => createElement('input', { name, placeholder, defaultValue: fields.get(name) ?? '' });
-  /** @param {string} name */
-  const createTimeInput = (name) => createElement('input', { name, type: 'datetime-local', step: 1, defaultValue: convertToLocalTime(fields.get(name)) });
   /** @param {string} name @param {Record<string, string>} labels */
   const createChoice = (name, labels) => createSelect({ name }, labels, fields.get(name));
   const [service, operation] = [createInput('service', 'Any service'), createInput('operation', 'Any operation')];
-  const range = getRange(fields);
   const controlByLabel = {
     TraceQL: createInput('q', '{ resource.service.name = "payments" && duration > 1s }'),
-    Triggered: createSelect({ name: 'range' }, Object.hasOwn(RANGE_LABELS, range) ? RANGE_LABELS : { ...RANGE_LABELS, [range]: `Last ${range}` }, range),
-    [`From (${TIME_ZONE})`]: createTimeInput('from'),
-    [`To (${TIME_ZONE})`]: createTimeInput('to'),
+    ...createRangeControls(fields, RANGE_LABELS),
     Service: service,
     'Operation of the service': operation,
     'Trigger name': createInput('trigger', 'Any trigger'),
@@ -123,21 +156,13 @@ export function showSearchForm(container, fields) {
     Order: createChoice('order', { '': 'Newest first', slowest: 'Slowest first' }),
     Results: createElement('input', { name: 'limit', type: 'number', min: 1, max: 1000, placeholder: 50, defaultValue: fields.get('limit') ?? '' }),
   };
-  const form = createElement('form', { className: 'card filters', autocomplete: 'off' },
-    Object.entries(controlByLabel).map(([label, control]) => createElement('label', {}, label, control)),
+  const form = showForm(container, fields, controlByLabel,
     listExtraFields(fields).map(([name, defaultValue]) => createElement('label', {}, `And ${name}`, createElement('input', { name, defaultValue }))),
     createElement('button.primary', {}, 'Search'));
   for (const input of [service, operation]) {
     input.setAttribute('list', `${input.name}-names`);
     form.append(createElement('datalist', { id: `${input.name}-names` }));
   }
-  form.addEventListener('submit', (event) => {
-    event.preventDefault();
-    submitSearch(form, fields);
-  });
-  container.replaceChildren(form);
-  // The back/forward cache restores the form as it was submitted, which is the next search.
-  addEventListener('pageshow', ({ persisted }) => persisted && form.reset());
   const loadOperations = () => service.value && loadSuggestions(operation, `operations?${new URLSearchParams({ service: service.value })}`);
   const loadServices = () => loadSuggestions(service, 'services');
   service.addEventListener('focus', loadServices);

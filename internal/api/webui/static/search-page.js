@@ -15,6 +15,8 @@ const OPERATION_HINT = ' A search by operation covers only entry spans: root, se
 
 /** @type {Column<Summary>} */
 const SPAN_DURATION_COLUMN = { title: 'Span duration', isNumber: true, render: (trace) => formatDuration(trace.span_duration_ms ?? 0) };
+/** @type {Column<Summary>} */
+const FAILURE_COLUMN = { title: 'Error starts in', isFreeText: true, render: createFailureLink };
 /** @type {Column<Summary>[]} */
 const RESULT_COLUMNS = [
   { title: 'Trace', render: createTraceLink },
@@ -27,6 +29,20 @@ const RESULT_COLUMNS = [
   { title: 'Triggered', isNumber: true, render: (trace) => formatTime(trace.accepted_at) },
 ];
 
+/** @param {Summary} trace @param {MatchedSpan} span */
+function getSpanURL(trace, span) {
+  return `/traces/${trace.trace_id}?${new URLSearchParams({ span: span.span_id })}`;
+}
+
+/** @param {Summary} trace */
+function createFailureLink(trace) {
+  const span = trace.failing_span;
+  return span && [
+    createElement('a.failing-span', { href: getSpanURL(trace, span) }, span.service), createElement('span.muted', {}, ` on ${span.host}`),
+    createElement('div.footnote.failure-text', { title: span.status_message ?? '' }, [span.name, span.status_message].filter(Boolean).join(': ')),
+  ];
+}
+
 /** @param {Summary} trace */
 function createTraceLink(trace) {
   return [
@@ -34,7 +50,7 @@ function createTraceLink(trace) {
     trace.has_error && createBadge('error', 'error'),
     createElement('div.identifier', {}, trace.trace_id),
     trace.matched_spans?.slice(0, MAX_SHOWN_SPAN_COUNT).map((span) => createElement('div.matched-span', {},
-      createElement('a', { href: `/traces/${trace.trace_id}?${new URLSearchParams({ span: span.span_id })}` }, `${span.service}: ${span.name}`),
+      createElement('a', { href: getSpanURL(trace, span) }, `${span.service}: ${span.name}`),
       createElement('span.muted', {}, ` ${formatDuration(span.duration_ms)}`))),
   ];
 }
@@ -44,17 +60,22 @@ function createUnverifiedNote({ status, gap }) {
   return status === 'incomplete' && gap === 'none' && createElement('div.footnote', {}, 'some hosts unverified');
 }
 
+/** @param {Summary[]} traces At least one. */
+export function createResultTable(traces) {
+  return createTable(RESULT_COLUMNS.toSpliced(1, 0,
+    ...traces.some((trace) => trace.failing_span) ? [FAILURE_COLUMN] : [], ...traces[0].span_duration_ms === undefined ? [] : [SPAN_DURATION_COLUMN]), traces);
+}
+
 /** @param {ResultPage} page @param {URLSearchParams} fields */
 function createResults({ traces, next_page_token: nextToken, timed_out: isTimedOut, covered_from: coveredFrom }, fields) {
   const nextFields = new URLSearchParams(fields);
   nextFields.set('page_token', nextToken ?? '');
-  const columns = traces[0]?.span_duration_ms === undefined ? RESULT_COLUMNS : RESULT_COLUMNS.toSpliced(1, 0, SPAN_DURATION_COLUMN);
   const emptyText = nextToken ? 'No match among the traces that the search has read so far.' : 'No stored trace matches. Retrace stores only the requests that were triggered.';
   return [
     isTimedOut && createNotice('warning', 'The search stopped at its time limit, so further traces may match',
       coveredFrom && `It has read the traces since ${formatTime(coveredFrom)}. `, 'The next page continues it.'),
     traces.length > 0
-      ? [createDurationPlot(traces), createElement('section.card', {}, createTable(columns, traces))]
+      ? [createDurationPlot(traces), createElement('section.card', {}, createResultTable(traces))]
       : createElement('p.card.empty', {}, emptyText, fields.get('operation') && OPERATION_HINT),
     nextToken && createElement('a.next-page', { href: `/?${nextFields}` }, 'Next page →'),
   ];
@@ -68,7 +89,9 @@ export async function showSearchPage(container) {
   const isPaused = createPauseCheck(container, () => results.querySelector('a:hover, a:focus-visible'),
     'Updates are paused while the pointer or the focus is on a result');
   const refreshResults = async () => {
-    const content = createResults(await callAPI(`traces?${buildQuery(fields)}`), fields);
+    const query = buildQuery(fields);
+    query.set('failing_span', 'true');
+    const content = createResults(await callAPI(`traces?${query}`), fields);
     if (!isPaused()) updateChildren(results, content);
   };
   await retryWhileUnavailable(async () => {

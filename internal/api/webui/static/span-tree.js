@@ -12,6 +12,19 @@ export function getStartUnixNano(span) {
   return BigInt(span.startTimeUnixNano ?? 0) || BigInt(span.endTimeUnixNano ?? 0);
 }
 
+/** Returns the first to start of the spans that have an error and no descendant with one. @param {SpanTree} tree */
+export function findFailingNode({ nodes }) {
+  const origins = new Set(nodes.filter((node) => node.hasError));
+  const visited = new Set();
+  for (const node of [...origins]) {
+    for (let { parent } = node; parent && !visited.has(parent); { parent } = parent) {
+      visited.add(parent);
+      origins.delete(parent);
+    }
+  }
+  return [...origins].sort((a, b) => a.start - b.start).at(0);
+}
+
 /** @template {Partial<TreeNode>} Fields @param {Fields} fields @returns {TreeNode & Fields} */
 function createNode(fields) {
   return {

@@ -4,7 +4,7 @@ import { callAPI, createErrorNotice, hasStatus, repeatRefresh } from './api.js';
 import { createNotice } from './components.js';
 import { createElement, updateChildren } from './dom.js';
 import { findTraceIDs } from './lookup.js';
-import { buildSpanTree } from './span-tree.js';
+import { buildSpanTree, findFailingNode } from './span-tree.js';
 import { createMissingNotices, createSummary } from './trace-summary.js';
 import { Waterfall } from './waterfall.js';
 
@@ -59,6 +59,7 @@ export async function showTracePage(container, pathSegment) {
   const traceID = ids.length === 1 ? ids[0] : pathSegment;
   let trace = await loadTrace(`traces/${traceID}`);
   const [triggerFailure, overview, waterfall] = [createElement('div.stack', { role: 'alert' }), createElement('div.stack'), new Waterfall(triggerTrace)];
+  let shouldSelectFailure = location.search === '';
 
   function renderTrace() {
     document.title = `${trace?.root_name ?? traceID} · Retrace`;
@@ -73,6 +74,9 @@ export async function showTracePage(container, pathSegment) {
       createCollectionNotice(trace),
       createMissingNotices(trace, (key) => waterfall.showNode(key)));
     waterfall.setTree(tree);
+    const failingNode = shouldSelectFailure && findFailingNode(tree);
+    if (failingNode) waterfall.showNode(failingNode.key);
+    shouldSelectFailure &&= tree.spanCount === 0;
   }
 
   async function refreshTrace() {

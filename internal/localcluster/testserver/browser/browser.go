@@ -105,11 +105,24 @@ func (tab Tab) ClickElement(selector string) {
 // MovePointer moves the mouse to the centre of an element's first line.
 func (tab Tab) MovePointer(selector string) {
 	tab.t.Helper()
+	tab.sendMouseEvent(input.DispatchMouseEventTypeMouseMoved, selector)
+}
+
+// DragPointer presses the left button on the centre of one element, and releases it on that of another.
+func (tab Tab) DragPointer(startSelector, endSelector string) {
+	tab.t.Helper()
+	tab.sendMouseEvent(input.DispatchMouseEventTypeMousePressed, startSelector, chromedp.ButtonLeft, chromedp.ClickCount(1))
+	tab.sendMouseEvent(input.DispatchMouseEventTypeMouseMoved, endSelector, chromedp.ButtonLeft)
+	tab.sendMouseEvent(input.DispatchMouseEventTypeMouseReleased, endSelector, chromedp.ButtonLeft, chromedp.ClickCount(1))
+}
+
+func (tab Tab) sendMouseEvent(kind input.DispatchMouseEventType, selector string, options ...chromedp.MouseOption) {
+	tab.t.Helper()
 	tab.WaitUntil(fmt.Sprintf("document.querySelector(%q).scrollIntoView({block: 'nearest'}), true", selector))
 	centre, err := chromedp.Run(tab.ctx, chromedp.Evaluate[[2]float64](fmt.Sprintf(
 		"(({x, y, width, height}) => [x + width / 2, y + height / 2])(document.querySelector(%q).getClientRects()[0])", selector)))
 	require.NoError(tab.t, err)
-	tab.runAction(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, centre[0], centre[1]))
+	tab.runAction(chromedp.MouseEvent(kind, centre[0], centre[1], options...))
 }
 
 // WaitForText waits until an element that matches selector contains expected.
