@@ -88,7 +88,7 @@ func (t *Tracker) findGateway(id uint64) *gateway {
 func (t *Tracker) stopFollowing(host *Host) {
 	if g := host.gateway; host.isFollowing {
 		host.floor = t.getProof(host)
-		host.advance(g.acknowledgedAt, g.position, g.acknowledgedAt-g.drainedUntil, manifest.MaxTime)
+		host.advance(g.acknowledgedAt, g.position, g.acknowledgedAt-g.drainedUntil, g.dueSince)
 		host.isFollowing, host.dueSince = false, g.dueSince
 		g.followerCount, g.candidates = g.followerCount-1, append(g.candidates, host)
 	}
@@ -118,7 +118,7 @@ func (t *Tracker) HandleGatewayAck(now time.Duration, gatewayID uint64, ack *mod
 		}
 	}
 	g.lags, g.answeredAt = ack.Lags, now
-	g.advance(ack.Time, ack.To, ack.Backlog, t.sentAt)
+	g.advance(ack.Time, ack.To, ack.Backlog, t.sentTimes.findNext(ack.Time))
 	g.drainedUntil = ack.Time - ack.Backlog // An earlier, higher value does not hold for a host that follows from now on.
 	g.settledAt, t.watchStart, t.summary.isStale = max(g.settledAt, ack.Time), max(t.watchStart, now-ack.WatchAge), true
 	g.candidates = slices.DeleteFunc(g.candidates, func(host *Host) bool {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 func TestAcceptanceDoesNotWaitForAHostWhoseGatewayRemains(t *testing.T) {
@@ -39,4 +41,22 @@ func TestAcceptanceWaitsForLaggingGatewayAndThenForItsHosts(t *testing.T) {
 	require.True(t, f.IsResyncing(), "the gateway's host may still move to another")
 	f.runFor(maxResyncWait)
 	require.GreaterOrEqual(t, f.GetSettledTime(), f.facts.TriggeredAt)
+}
+
+// The gateway reports a straggler's answer only with the next batch, which an idle shard sends much later.
+func TestStragglerLagsOnlyFromItsFirstUnansweredSection(t *testing.T) {
+	f := newTrackerFixture()
+	f.isPaused = true
+	sendIdleSection := func() model.FeedHeader {
+		f.now += IdleInterval
+		f.SendDueSections(f.now, false)
+		return f.sentSections[len(f.sentSections)-1].FeedHeader
+	}
+	answered := sendIdleSection()
+	unanswered := sendIdleSection()
+	f.now += ackTimeout
+	straggler := model.Straggler{ConnectionID: f.sessionCount, Time: answered.Time, To: answered.To}
+	f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: unanswered, Stragglers: []model.Straggler{straggler}})
+	f.Refresh(f.now, 0)
+	require.Equal(t, answered.Time, f.GetCollectedTime())
 }

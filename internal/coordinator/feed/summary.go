@@ -59,7 +59,7 @@ func (t *Tracker) refreshSummary(now, inputDelay time.Duration) {
 		}
 	}
 	s.watermark = newUniformProof(t.sentAt)
-	responsiveLag := maxResponsiveLag + t.GetInterval()
+	responsiveLag := maxResponsiveLag + t.GetInterval() - t.Tick
 	for _, g := range t.gateways {
 		if g.lag = max(now-inputDelay-g.dueSince, 0); g.followerCount > 0 && g.lag > responsiveLag {
 			t.stopAllFollowing(g)

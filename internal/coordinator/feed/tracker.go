@@ -64,6 +64,7 @@ type Tracker struct {
 
 	sentPosition, position uint64
 	sentAt, keysSentAt     time.Duration // Of the last section for all hosts, and the last with keys.
+	sentTimes              sectionTimes
 	lastSectionTime        time.Duration // Including replays.
 	pausedSectionTime      time.Duration // The lastSectionTime at the leader's last long pause.
 	isSectionDue           bool          // A trace waits for a later section than the last.
@@ -199,6 +200,7 @@ func (t *Tracker) SendDueSections(now time.Duration, hasTraces bool) {
 
 func (t *Tracker) broadcastSection(now time.Duration) {
 	t.sentPosition, t.sentAt, t.isSectionDue, t.section.IsReplay = t.position, t.section.Time, false, false
+	t.sentTimes.addTime(t.sentAt)
 	t.forEachCursor(func(c *cursor) { c.dueSince = min(c.dueSince, now) })
 	t.sender.SendFeed(&t.section)
 }
@@ -302,7 +304,7 @@ func (t *Tracker) recordCoverage(now time.Duration, host *Host, ack *model.FeedA
 
 func (t *Tracker) advanceHost(host *Host, at time.Duration, position uint64, backlog time.Duration) {
 	if at > max(host.acknowledgedAt, 0) {
-		host.advance(at, position, backlog, t.sentAt)
+		host.advance(at, position, backlog, t.sentTimes.findNext(at))
 		host.answeredAt = t.summary.refreshedAt
 		t.markChanged(host)
 		t.summary.isStale = true
