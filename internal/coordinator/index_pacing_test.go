@@ -23,6 +23,7 @@ func TestIndexesYieldToStormsAndToBusyCollection(t *testing.T) {
 		{"rest of the storm", 5 * time.Minute, stormBytesPerSecond, 0.3, true},
 		{"the storm has become the normal load", 6 * time.Minute, stormBytesPerSecond, 0.3, false},
 		{"busy processors, however long", time.Hour, 1000, 0.7, true},
+		{"exhausted processors", time.Second, 1000, 0.95, true},
 		{"idle processors", 3 * time.Second, 1000, 0.1, false},
 		{"next storm", time.Second, stormBytesPerSecond, 0.1, true},
 	} {
@@ -34,5 +35,6 @@ func TestIndexesYieldToStormsAndToBusyCollection(t *testing.T) {
 			actual = pacer.shouldYield(now, storedBytes, busySeconds)
 		}
 		require.Equal(t, phase.expected, actual, phase.name)
+		require.Equal(t, phase.utilization > exhaustedUtilization, pacer.isExhausted(), phase.name)
 	}
 }

@@ -8,9 +8,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/query"
 	"github.com/dalmora-pay/retrace/internal/query/spanindex"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
 )
 
 const (
@@ -46,24 +48,48 @@ func newQueryOperation[Request, Response any](
 	}}
 }
 
-// runQuery prefers a replica with a whole span index, and otherwise takes any.
+// runQuery prefers the first replica with a whole span index, because that one has the newest pages and the token columns. Otherwise it
+// takes any.
 func runQuery[Request, Response any](
 	ctx context.Context, n *Node, operation shardOperation[queryRequest[Request], *Response], shard int, request Request,
 ) (result Response, err error) {
-	response, _, err := operation.run(ctx, n, shard, queryRequest[Request]{request, true})
 	forwarded := forwardedRequest[queryRequest[Request]]{Shard: shard, Request: queryRequest[Request]{request, true}, CanFailOver: true}
-	if response == nil && err == nil {
-		for _, node := range n.listReplicaNodes(shard) {
-			if other, err := operation.makeAttempt(ctx, n, node, forwarded); other != nil && err == nil {
-				return *other, nil
+	if _, isUnavailable := n.attempts.unavailableShards.Load(shard); !isUnavailable {
+		for _, node := range n.listIndexNodes(shard) {
+			if response, err := operation.makeAttempt(ctx, n, node, forwarded); response != nil && err == nil {
+				return *response, nil
 			}
 		}
-		response, _, err = operation.run(ctx, n, shard, queryRequest[Request]{request, false})
 	}
+	response, _, err := operation.run(ctx, n, shard, queryRequest[Request]{request, false})
 	if err != nil {
 		return result, err
 	}
 	return *response, nil
+}
+
+// listIndexNodes returns the replicas of a shard in the order in which they take over the building of its span index.
+func (n *Node) listIndexNodes(shard int) (nodes []membership.Node) {
+	topology := n.cluster.GetTopology()
+	if topology == nil || shard >= len(topology.Shards) {
+		return nil
+	}
+	for _, name := range topology.Shards[shard] {
+		if node, found := topology.FindNode(name); found {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (r *replica) listPrecedingPeers() (peers []peer.Replica) {
+	for _, node := range r.node.listIndexNodes(r.shardIndex) {
+		if node.Name == r.node.cluster.GetSelf().Name {
+			break
+		}
+		peers = append(peers, peer.Replica{Name: node.Name, Address: node.Address})
+	}
+	return peers
 }
 
 // openSpanIndex sets r.spans. r.store must be set.
@@ -74,6 +100,7 @@ func (r *replica) openSpanIndex(directory string) (err error) {
 	}
 	r.spans, err = spanindex.Open(spanindex.Options{
 		Directory: filepath.Join(directory, "span-index"), Log: r.store, Peers: r.store.GetPeers(),
+		ListPrecedingPeers: r.listPrecedingPeers, FollowInterval: spanindex.DefaultFollowInterval,
 		IsReady:      func() bool { return r.group.GetStatus().Ready },
 		BuilderBytes: int(builderBytes), Scheduler: r.node.indexScheduler, Budget: r.node.config.Budget, Logger: r.node.logger.With("shard", r.shardIndex),
 	})

@@ -185,7 +185,7 @@ func (o *sampleOrder) listNextSample(ctx context.Context) ([]spanindex.Candidate
 		inner, candidates, err = parts[len(parts)-1].Load(ctx)
 		parts = append(parts[:len(parts)-1], inner...)
 		if err == nil && len(candidates) > 0 {
-			err = o.memory.limits.RunTask(ctx, func() error {
+			err = o.memory.limits.RunQueryTask(ctx, func() error {
 				o.addCandidates(candidates)
 				return nil
 			})

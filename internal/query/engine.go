@@ -188,7 +188,7 @@ func (s *scan) forEachTrace(
 		if isLoadedLazily(traces[0]) { // A task must not wait for the network.
 			limits = nil
 		}
-		err = limits.RunTask(ctx, func() (err error) {
+		err = limits.RunQueryTask(ctx, func() (err error) {
 			for index := 0; index < len(traces) && err == nil; index++ {
 				if len(traces[index].Revisions) > 0 {
 					err = evaluate(batch[index], traces[index])

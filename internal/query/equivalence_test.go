@@ -76,7 +76,12 @@ func (h *history) applyChange() {
 		h.addRevision(trace, h.random.IntN(3))
 	case draw < 930:
 		shard.SealPack()
+	case draw < 936:
+		shard.FollowsPeer = !shard.FollowsPeer
 	case draw < 970:
+		if shard.FollowsPeer && shard.Peer != nil && draw%2 == 0 {
+			require.NoError(h.t, shard.Peer.CatchUp(h.t.Context()))
+		}
 		require.NoError(h.t, shard.Index.CatchUp(h.t.Context()))
 	case draw < 985:
 		id := drawOne(h.random, h.traces...).header.TraceID
@@ -84,7 +89,7 @@ func (h *history) applyChange() {
 		h.removeTraces(id)
 	case draw < 989:
 		h.removeTraces(shard.ExpirePack()...)
-	case draw < 991: // The disk is replaced, and another replica has the old index, which stays as it is.
+	case draw < 991: // The disk is replaced, and another replica has the old index.
 		shard.Peer = shard.Index
 		h.directories[shardIndex] = h.t.TempDir()
 		shard.OpenIndex(h.t, h.directories[shardIndex], smallBuilderBytes)
@@ -181,7 +186,7 @@ func (h *history) checkMetrics(filter query.Filter) {
 	require.InDeltaMapValues(h.t, expected, actual, 1e-6, "%+v", filter)
 }
 
-// TestEngineEqualsPlainEvaluation queries a store whose index is partly built, merged, purged, expired, reopened and damaged.
+// TestEngineEqualsPlainEvaluation queries a store whose index is partly built, merged, purged, expired, copied, reopened and damaged.
 func TestEngineEqualsPlainEvaluation(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -182,7 +182,8 @@ func drawCondition(random *rand.Rand, depth int) string {
 		fmt.Sprintf(`.id = "id-%d"`, random.IntN(400)), fmt.Sprintf(`.id %s "id-%d.*"`, drawOne(random, "=~", "!~"), random.IntN(40)),
 		fmt.Sprintf(`.tags %s %s`, equality, drawOne(random, `"a"`, "1")), ".payload "+equality+" nil", `event:name = "exception"`, `statusMessage =~ "ref.*"`,
 		fmt.Sprintf(`%sregion %s "%s"`, drawOne(random, ".", "span.", "resource."), equality, drawOne(random, "south", "west")),
-		fmt.Sprintf(`.large %s "%d.*"`, drawOne(random, "=", ">"), random.IntN(10)), `.large = "3"`, fmt.Sprintf(".secret =~ %q", traceql.RedactedPattern),
+		fmt.Sprintf(`.large %s "%d.*"`, drawOne(random, "=", ">"), random.IntN(10)), `.large = "3"`, `.large =~ ".*[34]xxx.*"`, `.large =~ "3xxx.*"`,
+		fmt.Sprintf(".secret =~ %q", traceql.RedactedPattern),
 		fmt.Sprintf(`.retrace.host = "h%d"`, random.IntN(8)), fmt.Sprintf(`.retrace.trigger %s "t%d"`, equality, random.IntN(4)),
 		fmt.Sprintf(`rootName %s "op%d"`, equality, random.IntN(6)), `.retrace.gap = "none"`,
 	)

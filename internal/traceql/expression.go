@@ -45,10 +45,10 @@ type Expression struct {
 	Literal     Value
 	// Pattern is Right of OperatorMatch and OperatorNotMatch, anchored at both ends.
 	Pattern *regexp.Regexp
+	// RequiredText is in every string that Pattern matches. A search for it rules out most strings ten times sooner.
+	RequiredText []byte
 
-	// requiredText is in every string that Pattern matches. A search for it rules out most strings ten times sooner.
-	requiredText []byte
-	valueType    Type
+	valueType Type
 }
 
 // Matches reports whether the expression is true for span. It allocates only for IDs and for long arrays.
@@ -117,7 +117,7 @@ func (e *Expression) compareValue(left, right Value) (holds, isComparable bool) 
 	if left.Type != TypeString {
 		return false, false
 	}
-	matches := bytes.Contains(left.Text, e.requiredText) && e.Pattern.Match(left.Text)
+	matches := bytes.Contains(left.Text, e.RequiredText) && e.Pattern.Match(left.Text)
 	return matches == (e.Operator == OperatorMatch), true
 }
 

@@ -155,7 +155,7 @@ func (p *parser) compilePattern(offset int, comparison *Expression) {
 	pattern := string(comparison.Right.Literal.Text)
 	parsed, err := syntax.Parse(pattern, syntax.Perl) // The anchored form would also accept "a)(b".
 	if err == nil {
-		comparison.requiredText = findRequiredText(parsed)
+		comparison.RequiredText = findRequiredText(parsed)
 		comparison.Pattern, err = regexp.Compile(`^(?s:` + pattern + `)$`)
 	}
 	if err != nil {

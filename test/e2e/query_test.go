@@ -95,7 +95,7 @@ func TestQueriesOnSeveralNodes(t *testing.T) {
 	_, err := runRetrace(t, "list", "--url", coordinator.APIURL, "--query", "{ parent.name = 1 }")
 	require.ErrorContains(t, err, "column 3: the scope parent is not supported")
 
-	testutil.WaitUntil(t, "each replica has written an index file", func() bool { return countIndexFilesWith(t, ids[0], cluster.Coordinators...) == 3 })
+	testutil.WaitUntil(t, "each replica has an index file", func() bool { return countIndexFilesWith(t, ids[0], cluster.Coordinators...) == 3 })
 	checkOutput(t, "delete --attribute customer.id=customer-0 --purge"+url, ids[0].String(), "Deleted traces: 1.")
 	require.Zero(t, countIndexFilesWith(t, ids[0], cluster.Coordinators...))
 	findOnlyTrace(t, coordinator, client.Query{TraceQL: `{ .customer.id =~ "customer-[01]" }`}, ids[1])

@@ -32,6 +32,8 @@ type Shard struct {
 
 	// Peer, unless it is nil, is the index of another replica.
 	Peer *spanindex.Index
+	// FollowsPeer makes Peer the replica that builds the index.
+	FollowsPeer bool
 	// PageReadCount counts the pages that indexes have read.
 	PageReadCount int
 	DeferredCount int
@@ -52,8 +54,15 @@ func NewShard(t testing.TB, directory string, builderBytes int) *Shard {
 
 // OpenIndex replaces Index, as a restart does.
 func (s *Shard) OpenIndex(t testing.TB, directory string, builderBytes int) {
+	var index *spanindex.Index
+	listPrecedingPeers := func() []peer.Replica {
+		if s.FollowsPeer && index != s.Peer {
+			return s.ListPeers()
+		}
+		return nil
+	}
 	index, err := spanindex.Open(spanindex.Options{
-		Directory: directory, Log: s, Peers: s, IsReady: func() bool { return true }, BuilderBytes: builderBytes,
+		Directory: directory, Log: s, Peers: s, ListPrecedingPeers: listPrecedingPeers, IsReady: func() bool { return true }, BuilderBytes: builderBytes,
 		Scheduler: spanindex.NewScheduler(), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

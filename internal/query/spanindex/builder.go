@@ -3,6 +3,7 @@ package spanindex
 import (
 	"cmp"
 	"io"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -25,6 +26,8 @@ const (
 	// minDictionaryBudget. That is about 3% on disk. The smallest ones are kept.
 	dictionaryShareDivisor = 12
 	minDictionaryBudget    = 256 << 10
+	// The token columns take at most 1/tokenShareDivisor of the size of the span data, or minDictionaryBudget. The smallest ones are kept.
+	tokenShareDivisor = 4
 	// recentEntryCount is the size of the cache that drops most repetitions of a term in one page. It fits in the L1 cache.
 	recentEntryCount = 2048
 	// These estimate the heap of a builder, with spare capacity.
@@ -44,6 +47,8 @@ type entry uint64
 
 func (e entry) getTerm() term { return term(e >> rowBits) }
 
+func (e entry) getRow() uint32 { return uint32(e & (1<<rowBits - 1)) }
+
 // keyState collects the values of one key.
 type keyState struct {
 	text string
@@ -57,6 +62,8 @@ type keyState struct {
 	// values is all of the key's values, and isListed their terms. Both are nil once they are too large.
 	values   dictionary
 	isListed map[term]struct{}
+	// tokens replaces them then, until it is too large too.
+	tokens *tokenColumn
 }
 
 // builder collects the terms of consecutive pages in memory. It is not safe for concurrent use.
@@ -69,10 +76,12 @@ type builder struct {
 	recent   [recentEntryCount]entry
 	// dataBytes is the size of the span data of the pages, and heapBytes an estimate of the builder's memory.
 	dataBytes, heapBytes int
+	// tokenBytes is the memory of the token columns. It has a limit of its own, so that they do not make the files more numerous.
+	tokenBytes, maxHeapBytes int
 }
 
-func newBuilder(start int64) *builder {
-	return &builder{coverage: coverage{Start: start, End: start}, keys: make(map[string]*keyState), lastKey: new(keyState)}
+func newBuilder(start int64, maxHeapBytes int) *builder {
+	return &builder{coverage: coverage{Start: start, End: start}, keys: make(map[string]*keyState), lastKey: new(keyState), maxHeapBytes: maxHeapBytes}
 }
 
 // addRow starts the row to which the following terms belong.
@@ -137,6 +146,7 @@ func (b *builder) addValue(key *keyState, value traceql.Value) {
 	}
 	if key.isListed == nil {
 		b.entries = append(b.entries, shortenEntry(created))
+		b.addTokens(key, value)
 		return
 	}
 	key.entries = append(key.entries, created)
@@ -150,13 +160,74 @@ func shortenEntry(full entry) entry { return full &^ (extensionMask << rowBits) 
 func (b *builder) extendDictionary(key *keyState, valueTerm term, value traceql.Value) {
 	b.heapBytes -= len(key.values) + len(key.isListed)*bytesPerDistinctValue
 	if len(key.values)+len(value.Text) > maxDictionaryBytes || len(key.isListed) > minValueLimit+maxValuesPerRow*len(b.rows) {
+		key.tokens = key.convertDictionary()
 		key.values = nil
 		key.isListed = nil
+		b.tokenBytes += key.tokens.countBytes()
+		b.addTokens(key, value)
 		return
 	}
 	key.values = key.values.appendValue(value)
 	key.isListed[valueTerm] = struct{}{}
 	b.heapBytes += len(key.values) + len(key.isListed)*bytesPerDistinctValue
+}
+
+// convertDictionary returns the token column of the values in the dictionary.
+func (key *keyState) convertDictionary() *tokenColumn {
+	texts := make(map[term][]byte, len(key.isListed))
+	for value := range key.values.iterateValues() {
+		if value.Type == traceql.TypeString {
+			texts[key.hash.getValueTerm(value)] = value.Text
+		}
+	}
+	column := new(tokenColumn)
+	for _, listed := range key.entries {
+		if text, isString := texts[listed.getTerm()]; isString {
+			column.addText(listed.getRow(), text)
+		}
+	}
+	return column
+}
+
+func (b *builder) addTokens(key *keyState, value traceql.Value) {
+	if key.tokens == nil || value.Type != traceql.TypeString {
+		return
+	}
+	b.tokenBytes -= key.tokens.countBytes()
+	key.tokens.addText(uint32(len(b.rows)-1), value.Text)
+	b.tokenBytes += key.tokens.countBytes()
+	for b.tokenBytes > max(b.maxHeapBytes, minDictionaryBudget) {
+		b.dropLargestTokenColumn()
+	}
+}
+
+func (b *builder) dropLargestTokenColumn() {
+	var largest *keyState
+	for _, key := range b.keys {
+		if key.tokens != nil && (largest == nil || key.tokens.countBytes() > largest.tokens.countBytes()) {
+			largest = key
+		}
+	}
+	b.tokenBytes -= largest.tokens.countBytes()
+	largest.tokens = nil
+}
+
+// writeTokenColumns takes the keys without a dictionary.
+func (b *builder) writeTokenColumns(output *tokenWriter, keys []*keyState) {
+	columns := make(map[*keyState]*tokenColumn)
+	for _, key := range keys {
+		if key.isListed != nil {
+			columns[key] = key.convertDictionary()
+		} else if key.tokens != nil {
+			columns[key] = key.tokens
+		}
+	}
+	remainingBytes := max(b.dataBytes/tokenShareDivisor, minDictionaryBudget)
+	for _, key := range slices.SortedFunc(maps.Keys(columns), func(a, b *keyState) int { return len(columns[a].packed) - len(columns[b].packed) }) {
+		if remainingBytes -= len(columns[key].packed); remainingBytes >= 0 {
+			output.addColumn(key.hash, columns[key])
+		}
+	}
 }
 
 // selectDictionaries splits the keys into those whose dictionary the file keeps, and the others.
@@ -235,7 +306,10 @@ func (b *builder) encode(output io.Writer) (*file, error) {
 		dictionaries.addDictionary(key.hash, key.values)
 	}
 	content.Directory = dictionaries.finish()
-	return sections.finish(content)
+	core, _ := sections.finish(content) // sections keeps the error.
+	tokens := tokenWriter{output: sections}
+	b.writeTokenColumns(&tokens, dropped)
+	return tokens.finish(core)
 }
 
 func writePostings(output *sectionWriter, rowCount int, sorted []entry) postingsLayout {
@@ -251,7 +325,7 @@ func writePostings(output *sectionWriter, rowCount int, sorted []entry) postings
 	postings := newPostingsWriter(output, rowCount, termCount)
 	var rows []uint32
 	for index, listed := range sorted {
-		rows = append(rows, uint32(listed&(1<<rowBits-1)))
+		rows = append(rows, listed.getRow())
 		if isLastOfTerm(index) {
 			postings.addTerm(listed.getTerm(), rows)
 			rows = rows[:0]

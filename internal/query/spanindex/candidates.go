@@ -19,6 +19,7 @@ type Candidate struct {
 }
 
 // Part is a part of the log whose candidates are loaded on demand, so a query that needs only the newest traces reads no others.
+// The parts of one query must be loaded one at a time.
 type Part struct {
 	// MaxAcceptedAt bounds the candidates of the part and of the smaller parts in it.
 	MaxAcceptedAt int64
@@ -94,7 +95,7 @@ func (l *partLister) replaceIfDamaged(source *file, err error) ([]Part, error) {
 func (l *partLister) createFilesPart(files []*file) Part {
 	return Part{files[0].Bounds.Accepted.Max, func(ctx context.Context) (parts []Part, _ []Candidate, err error) {
 		remaining := files
-		err = l.options.Budget.RunTask(ctx, func() (err error) {
+		err = l.options.Budget.RunQueryTask(ctx, func() (err error) {
 			for startTime := time.Now(); len(remaining) > 0 && len(parts) == 0 && err == nil; {
 				if parts, err = l.listChunkParts(remaining[0]); err != nil {
 					parts, err = l.replaceIfDamaged(remaining[0], err)
@@ -116,7 +117,7 @@ func (l *partLister) createFilesPart(files []*file) Part {
 // listChunkParts returns a part for each chunk of source that has a selected row.
 func (l *partLister) listChunkParts(source *file) (parts []Part, err error) {
 	err = source.read(func(reader *fileReader) error {
-		rows := selector{reader: reader, cache: make(map[term]rowSet)}
+		rows := newSelector(reader)
 		selected := rows.selectRows(l.selection)
 		if selected.scope != scopeAll && len(selected.rows) == 0 {
 			return rows.err
@@ -128,22 +129,43 @@ func (l *partLister) listChunkParts(source *file) (parts []Part, err error) {
 		if rows.err != nil {
 			return rows.err
 		}
+		if len(rows.tokenChunks) == 0 {
+			rows = nil // Its caches are not needed any more.
+		}
 		chunks, err := reader.readChunks()
 		for index, listed := range chunks {
-			if selected.hasRowInChunk(index) && listed.Bounds.overlaps(l.selection.Bounds) {
-				parts = append(parts, l.createChunkPart(source, listed, func(reader *fileReader) ([]Candidate, error) {
-					return l.listChunkCandidates(reader, chunks, index, selected, durations)
-				}))
+			if !listed.Bounds.overlaps(l.selection.Bounds) || selected.findRowsInChunk(index) == emptyRange {
+				continue
 			}
+			parts = append(parts, l.createChunkPart(source, listed, func(reader *fileReader) ([]Candidate, error) {
+				refined, err := l.applyTokens(rows, reader, selected, index)
+				if err != nil || refined.findRowsInChunk(index) == emptyRange {
+					return nil, err
+				}
+				return l.listChunkCandidates(reader, chunks, index, refined, durations)
+			}))
 		}
 		return err
 	})
 	return parts, err
 }
 
+// applyTokens evaluates the selection again with the tokens of one chunk, unless rows is nil. That reads far more than the postings, so
+// it waits until the query needs the chunk.
+func (l *partLister) applyTokens(rows *selector, reader *fileReader, selected match, chunkIndex int) (match, error) {
+	if rows == nil {
+		return selected, nil
+	}
+	reader.buffer = rows.reader.buffer
+	rows.reader = reader
+	rows.tokenRows = selected.findRowsInChunk(chunkIndex)
+	refined := rows.selectRows(l.selection)
+	return refined, rows.err
+}
+
 func (l *partLister) createChunkPart(source *file, listed chunk, listCandidates func(*fileReader) ([]Candidate, error)) Part {
 	return Part{listed.Bounds.Accepted.Max, func(ctx context.Context) (parts []Part, candidates []Candidate, err error) {
-		err = l.options.Budget.RunTask(ctx, func() error {
+		err = l.options.Budget.RunQueryTask(ctx, func() error {
 			return source.read(func(reader *fileReader) (err error) {
 				candidates, err = listCandidates(reader)
 				return err
@@ -157,10 +179,15 @@ func (l *partLister) createChunkPart(source *file, listed chunk, listCandidates 
 	}}
 }
 
-func (m match) hasRowInChunk(index int) bool {
-	const wordsPerChunk = rowsPerChunk / 64
-	words := m.rows[min(index*wordsPerChunk, len(m.rows)):min((index+1)*wordsPerChunk, len(m.rows))]
-	return m.scope == scopeAll || slices.ContainsFunc(words, func(word uint64) bool { return word != 0 })
+// findRowsInChunk returns the range of the chunk's rows that match, or emptyRange.
+func (m match) findRowsInChunk(index int) Range {
+	found := emptyRange
+	for word := index * rowsPerChunk / 64; word < (index+1)*rowsPerChunk/64; word++ {
+		if m.scope == scopeAll || word < len(m.rows) && m.rows[word] != 0 {
+			found = found.join(Range{int64(64 * word), int64(64*word + 63)})
+		}
+	}
+	return found
 }
 
 // listChunkCandidates takes the result of selector.listMaxDurations, which may be nil.

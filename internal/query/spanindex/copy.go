@@ -1,6 +1,7 @@
 package spanindex
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,11 +23,12 @@ import (
 const (
 	// PeerPattern is the route of Index.ServeHTTP among a shard's replicas. An empty name lists the files.
 	PeerPattern = "GET " + peerPath + "{name...}"
-	peerPath    = "/span-index/"
+	// peerPath has formatVersion, so a replica with another one has no files for this one and builds its own.
+	peerPath = "/span-index-2/"
 	// listTimeout bounds the wait for a replica that is down, and listInterval how often that wait recurs.
 	listTimeout  = 2 * time.Second
 	listInterval = time.Minute
-	// copyTimeout allows about 2 MB/s for the largest file.
+	// copyTimeout allows about 3 MB/s for the largest file.
 	copyTimeout = 5 * time.Minute
 )
 
@@ -37,47 +39,92 @@ type Peers interface {
 	CopyBody(ctx context.Context, replica peer.Replica, path string, output io.Writer) error
 }
 
-// peerFile is a file of another replica.
-type peerFile struct {
-	Name     string
-	Version  uint8
-	Coverage coverage
-	replica  peer.Replica
+// peerState is the response to a request without a name.
+type peerState struct {
+	CanBuild           bool
+	TailStart, TailEnd int64
+	Generation         uint64
+	// Files is in ascending order. It is absent if the request has Generation as its parameter "known".
+	Files []peerFile
 }
 
-// ServeHTTP answers the requests of PeerPattern.
+// forgetFiles makes the next request list them again.
+func (s *peerState) forgetFiles() {
+	s.Files = nil
+	s.Generation = 0
+}
+
+// peerFile is a file of another replica.
+type peerFile struct {
+	Name            string
+	Coverage        coverage
+	Size, CoreBytes int64
+	replica         peer.Replica
+}
+
+// ServeHTTP answers the requests of PeerPattern. The parameter "length" selects a prefix of a file.
 func (x *Index) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	var list []peerFile
-	for _, listed := range *x.files.Load() {
-		name := filepath.Base(listed.path)
-		if name == request.PathValue("name") {
-			http.ServeFile(writer, request, listed.path)
-			return
-		}
-		list = append(list, peerFile{Name: name, Version: listed.Version, Coverage: listed.Coverage})
+	if name := request.PathValue("name"); name != "" {
+		x.serveFile(writer, request, name)
+		return
 	}
-	if request.PathValue("name") != "" {
+	state := peerState{CanBuild: x.canBuild.Load(), TailStart: x.tailStart.Load(), TailEnd: x.tailEnd.Load(), Generation: x.generation.Load()}
+	if request.FormValue("known") != strconv.FormatUint(state.Generation, 10) {
+		for _, listed := range *x.files.Load() { // They are at least as new as the generation.
+			state.Files = append(state.Files, peerFile{Name: filepath.Base(listed.path), Coverage: listed.Coverage, Size: listed.size, CoreBytes: listed.getCoreBytes()})
+		}
+	}
+	encoded, _ := json.Marshal(state) // Every field has a JSON form.
+	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+	_, _ = writer.Write(encoded) // Fails only if the peer is gone.
+}
+
+func (x *Index) serveFile(writer http.ResponseWriter, request *http.Request, name string) {
+	files := *x.files.Load()
+	index := slices.IndexFunc(files, func(listed *file) bool { return filepath.Base(listed.path) == name })
+	length, err := strconv.ParseInt(request.FormValue("length"), 10, 64)
+	if index < 0 || err != nil {
 		http.NotFound(writer, request)
 		return
 	}
-	encoded, _ := json.Marshal(list) // Every field has a JSON form.
-	writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
-	_, _ = writer.Write(encoded) // Fails only if the peer is gone.
+	err = files[index].read(func(reader *fileReader) error {
+		http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(reader.source, 0, length))
+		return nil
+	})
+	if err != nil {
+		x.maintenance.hasDamage.Store(true)
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+	}
+}
+
+// fetchPeerState takes the files from previous, which may be nil, if they have not changed.
+func (x *Index) fetchPeerState(ctx context.Context, replica peer.Replica, previous *peerState) (*peerState, error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	previous = cmp.Or(previous, new(peerState))
+	encoded, err := x.options.Peers.Fetch(ctx, replica, fmt.Sprint(peerPath, "?known=", previous.Generation), nil)
+	if err != nil {
+		return nil, err
+	}
+	state := new(peerState)
+	if err := json.Unmarshal(encoded, state); err != nil {
+		return nil, err
+	}
+	for index := range state.Files {
+		state.Files[index].replica = replica
+	}
+	if state.Generation == previous.Generation {
+		state.Files = previous.Files
+	}
+	return state, nil
 }
 
 // listPeerFiles returns the files of the replicas that answer, the newest first.
 func (x *Index) listPeerFiles(ctx context.Context) (files []peerFile) {
 	for _, replica := range x.options.Peers.ListPeers() {
-		ctx, cancel := context.WithTimeout(ctx, listTimeout)
-		encoded, err := x.options.Peers.Fetch(ctx, replica, peerPath, nil)
-		cancel()
-		var list []peerFile
-		if err != nil || json.Unmarshal(encoded, &list) != nil {
-			continue
-		}
-		for _, listed := range slices.Backward(list) {
-			listed.replica = replica
-			files = append(files, listed)
+		if state, err := x.fetchPeerState(ctx, replica, nil); err == nil {
+			slices.Reverse(state.Files)
+			files = append(files, state.Files...)
 		}
 	}
 	return files
@@ -100,10 +147,10 @@ func (x *Index) copyOnce(ctx context.Context, state *catalog.Catalog, holes []ca
 		remote := m.peerFiles[0]
 		m.peerFiles = m.peerFiles[1:]
 		// The damage of a copy may be that of its source, which finds it only when it reads that part.
-		if remote.Version != formatVersion || m.wasDamaged[remote.Coverage] || !remote.Coverage.fitsHole(state, holes) {
+		if m.wasDamaged[remote.Coverage] || !remote.Coverage.fitsHole(state, holes) {
 			continue
 		}
-		copied, err := x.copyFile(ctx, remote)
+		copied, err := x.copyFile(ctx, remote, remote.Size)
 		if err == nil {
 			return true, x.replaceFiles(nil, copied, nil)
 		}
@@ -113,18 +160,24 @@ func (x *Index) copyOnce(ctx context.Context, state *catalog.Catalog, holes []ca
 	return false, ctx.Err()
 }
 
-func (x *Index) copyFile(ctx context.Context, remote peerFile) (*file, error) {
+// copyFile takes the Size of remote or its CoreBytes.
+func (x *Index) copyFile(ctx context.Context, remote peerFile, length int64) (*file, error) {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	written, err := x.writeFile(func(output io.Writer) (*file, error) {
-		return new(file), x.options.Peers.CopyBody(ctx, remote.replica, peerPath+remote.Name, output)
+	return x.writeCopy(remote.Coverage, func(output io.Writer) error {
+		return x.options.Peers.CopyBody(ctx, remote.replica, fmt.Sprint(peerPath, remote.Name, "?length=", length), output)
 	})
+}
+
+// writeCopy writes the bytes of an existing file to a new one.
+func (x *Index) writeCopy(expected coverage, copyBytes func(io.Writer) error) (*file, error) {
+	written, err := x.writeFile(func(output io.Writer) (*file, error) { return new(file), copyBytes(output) })
 	if err != nil {
 		return nil, err
 	}
 	copied, err := loadFile(written.path)
-	if err == nil && copied.Coverage != remote.Coverage {
-		err = fmt.Errorf("file %s covers %+v, expected %+v", remote.Name, copied.Coverage, remote.Coverage)
+	if err == nil && copied.Coverage != expected {
+		err = fmt.Errorf("the copy covers %+v, expected %+v", copied.Coverage, expected)
 	}
 	if err != nil {
 		return nil, errors.Join(err, written.remove())

@@ -2,6 +2,7 @@ package spanindex
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 )
 
 // formatVersion must change with the layout and with the terms of a page. Files of another version are deleted and built again.
-const formatVersion = 1
+const formatVersion = 2
 
 // extent is a range of a file's bytes that holds one section and its checksum.
 type extent struct{ Start, End uint32 }
@@ -40,6 +41,9 @@ type footer struct {
 	Chunks    extent
 	Postings  postingsLayout
 	Directory extent
+	// Tokens lists the chunks of the token columns. The first CoreBytes of such a file are the same file without them.
+	Tokens    extent
+	CoreBytes uint32
 	Version   uint8
 }
 
@@ -103,6 +107,10 @@ type file struct {
 	unlinked  atomic.Pointer[os.File]
 	isDamaged atomic.Bool
 }
+
+func (f *file) hasTokens() bool { return f.CoreBytes > 0 }
+
+func (f *file) getCoreBytes() int64 { return cmp.Or(int64(f.CoreBytes), f.size) }
 
 // loadFile reads the footer of the file at path.
 func loadFile(path string) (*file, error) {

@@ -4,7 +4,7 @@
 // a hash of each distinct value of a page, with the page's row, and the values themselves of the keys that have few. A query gets
 // candidates from it, and evaluates their spans.
 //
-// Each replica builds its own index after the commits, from whatever the log holds. The index is a list of immutable files, each for
+// One replica builds the index after the commits, from whatever the log holds, and the others copy its files. The index is a list of immutable files, each for
 // a range of log positions, and one builder in memory for the newest pages. Adjacent files are merged, so a lookup opens one file for
 // dozens of packs.
 //
@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,6 +32,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 	"github.com/dalmora-pay/retrace/internal/system/durable"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
@@ -55,6 +57,10 @@ type Options struct {
 	Directory string
 	Log       Log
 	Peers     Peers
+	// ListPrecedingPeers returns the replicas that build the index in preference to this one, in that order. They are asked every
+	// FollowInterval.
+	ListPrecedingPeers func() []peer.Replica
+	FollowInterval     time.Duration
 	// IsReady reports whether the catalog of Log has caught up. Before that it cannot show which files are obsolete.
 	IsReady func() bool
 	// BuilderBytes is the memory at which a builder is written to a file. An Index has up to two builders.
@@ -71,10 +77,12 @@ type Index struct {
 	// files is sorted by position, and replaced as a whole.
 	files        atomic.Pointer[[]*file]
 	rewriteCount atomic.Int64
-	// holeBytes is the size of the holes, and tailEnd the position from which the log is not indexed. Metrics read them at any time.
-	holeBytes, tailEnd atomic.Int64
-	isGapless          atomic.Bool
-	demand             wait.Signal
+	// generation changes with files, also across restarts.
+	generation atomic.Uint64
+	// holeBytes is the size of the holes. tailStart and tailEnd are the range of the builder of the newest pages, on the replica that has it.
+	holeBytes, tailStart, tailEnd atomic.Int64
+	isGapless, canBuild           atomic.Bool
+	demand                        wait.Signal
 
 	// tailMutex guards the content of tail, and snapshot. Only the maintenance goroutine changes tail.
 	tailMutex sync.Mutex
@@ -89,6 +97,7 @@ type Index struct {
 // Open loads the files of options.Directory. Start begins to maintain them.
 func Open(options Options) (*Index, error) {
 	x := &Index{options: options, demand: wait.NewSignal(), cancel: func() {}}
+	x.generation.Store(rand.Uint64())
 	x.maintenance.retryTimes = make(map[int64]time.Time)
 	x.maintenance.wasDamaged = make(map[coverage]bool)
 	files, err := loadFiles(options.Directory, options.Logger)
@@ -147,7 +156,7 @@ func (x *Index) GetRewriteCount() int64 {
 	return x.rewriteCount.Load()
 }
 
-// IsGapless reports whether the index covers the log, apart from the newest pages that it is following.
+// IsGapless reports whether the index covers the log, apart from the newest pages, which some replica is adding.
 func (x *Index) IsGapless() bool { return x.isGapless.Load() }
 
 // CountBytes returns the size of the files, and that of the log that is not indexed yet.
@@ -169,7 +178,7 @@ func (x *Index) listFiles(ctx context.Context) ([]*file, error) {
 	}
 	if x.snapshot == nil || x.snapshot.Coverage != x.tail.coverage {
 		var content bytes.Buffer
-		err := x.options.Budget.RunTask(ctx, func() (err error) {
+		err := x.options.Budget.RunQueryTask(ctx, func() (err error) {
 			x.snapshot, err = x.tail.encode(&content)
 			return err
 		})

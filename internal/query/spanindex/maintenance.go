@@ -15,7 +15,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/system/durable"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
@@ -27,11 +29,16 @@ const (
 	retryDelay = 30 * time.Second
 	// expiryInterval is how long the oldest file may keep the terms of expired traces.
 	expiryInterval = time.Hour
+	// tokenRetention keeps the token columns to a few percent of a week's disk. A search reads all of them in its range, so it could not
+	// cover much more anyway.
+	tokenRetention = 24 * time.Hour
 	// mergeWidth files of one level become one of the next. A purge rewrites a whole file, and a merge needs 4 bytes of memory for
 	// each row, so no merge exceeds maxMergedBytes or maxMergedRows. Files of 100 KB traces end at level 2, with about 40 packs.
 	mergeWidth     = 8
 	maxMergedBytes = 512 << 20
 	maxMergedRows  = 4 << 20
+	// maxMergedFileBytes includes the token columns. It is the most that a replica can copy.
+	maxMergedFileBytes = segment.MaxBytes
 )
 
 // maintenanceState belongs to the maintenance goroutine, except hasDamage.
@@ -46,6 +53,9 @@ type maintenanceState struct {
 	peerFiles     []peerFile
 	peersListedAt time.Time
 	wasDamaged    map[coverage]bool
+	// source is the latest state of the replica that this one follows, or nil.
+	source     *peerState
+	nextPollAt time.Time
 	// isSettled says that there was no hole and no merge to do, and that the files have not changed since. It keeps the idle cost
 	// independent of the count of files.
 	isSettled bool
@@ -90,11 +100,20 @@ func (x *Index) runRound(ctx context.Context) (hasMore bool, err error) {
 		return false, err
 	}
 	defer func() {
-		x.tailEnd.Store(x.tail.coverage.End)
+		progress := x.tail.coverage
+		if source := x.maintenance.source; source != nil {
+			progress = coverage{Start: source.TailStart, End: source.TailEnd}
+		}
+		x.tailStart.Store(progress.Start)
+		x.tailEnd.Store(progress.End)
+		x.canBuild.Store(!x.options.Log.IsDiskLow())
 		x.isGapless.Store(x.holeBytes.Load() == 0 && !x.options.Log.IsDiskLow())
 	}()
 	if x.options.Log.IsDiskLow() {
 		return false, nil
+	}
+	if source := x.findSource(ctx, state); source != nil {
+		return x.followOnce(ctx, state, source)
 	}
 	hasMore, err = x.extendTail(ctx, state)
 	if x.maintenance.isSettled || ctx.Err() != nil {
@@ -102,11 +121,12 @@ func (x *Index) runRound(ctx context.Context) (hasMore bool, err error) {
 	}
 	x.maintenance.isSettled = true
 	hasMerged, mergeErr := x.mergeOnce(ctx, state)
+	hasShortened, shortenErr := x.dropOldTokensOnce()
 	hasBackfilled, backfillErr := x.backfillOnce(ctx, state)
 	if mergeErr != nil || x.holeBytes.Load() > 0 {
 		x.maintenance.isSettled = false
 	}
-	return hasMore || hasMerged || hasBackfilled, errors.Join(err, mergeErr, backfillErr)
+	return hasMore || hasMerged || hasShortened || hasBackfilled, errors.Join(err, mergeErr, shortenErr, backfillErr)
 }
 
 // replaceFiles publishes added, which may be nil, in place of removed. It calls update, if any, in the same instant.
@@ -118,6 +138,7 @@ func (x *Index) replaceFiles(removed []*file, added *file, update func()) (err e
 	}
 	x.tailMutex.Lock()
 	x.files.Store(&files)
+	x.generation.Add(1)
 	if update != nil {
 		update()
 	}
@@ -279,15 +300,16 @@ func (x *Index) writeFile(encode func(io.Writer) (*file, error)) (written *file,
 func findMergeInputs(files []*file, state *catalog.Catalog) []*file {
 	for end := len(files); end >= mergeWidth; end-- {
 		inputs := files[end-mergeWidth : end]
-		var byteCount, rowCount int64
+		var fileBytes, coreBytes, rowCount int64
 		isMergeable := inputs[0].Coverage.Start >= state.StartPosition
 		for index, input := range inputs {
-			byteCount += input.size
+			fileBytes += input.size
+			coreBytes += input.getCoreBytes()
 			rowCount += int64(input.Postings.RowCount)
 			isAdjacent := index == 0 || inputs[index-1].Coverage.End == input.Coverage.Start
 			isMergeable = isMergeable && isAdjacent && input.Level == inputs[0].Level
 		}
-		if isMergeable && byteCount <= maxMergedBytes && rowCount <= maxMergedRows {
+		if isMergeable && fileBytes <= maxMergedFileBytes && coreBytes <= maxMergedBytes && rowCount <= maxMergedRows {
 			return inputs
 		}
 	}
@@ -328,6 +350,28 @@ func (x *Index) mergeOnce(ctx context.Context, state *catalog.Catalog) (hasMerge
 		return false, err
 	}
 	return true, x.replaceFiles(inputs, merged, nil)
+}
+
+// dropOldTokensOnce shortens one file whose traces are tokenRetention older than the newest.
+func (x *Index) dropOldTokensOnce() (hasDropped bool, err error) {
+	files := *x.files.Load()
+	index := slices.IndexFunc(files, func(listed *file) bool {
+		return listed.hasTokens() && listed.Bounds.Accepted.Max+tokenRetention.Microseconds() < files[len(files)-1].Bounds.Accepted.Max
+	})
+	if index < 0 {
+		return false, nil
+	}
+	old := files[index]
+	shortened, err := x.writeCopy(old.Coverage, func(output io.Writer) error {
+		return old.read(func(reader *fileReader) error {
+			_, err := io.Copy(output, io.NewSectionReader(reader.source, 0, old.getCoreBytes()))
+			return err
+		})
+	})
+	if err != nil && !old.isDamaged.Load() && !errors.Is(err, checksum.ErrCorrupt) {
+		return false, err
+	}
+	return true, x.replaceFiles([]*file{old}, shortened, nil) // A damaged file leaves a hole.
 }
 
 // errInterrupted ends a merge, which can take minutes in a storm, because a purge may be waiting.

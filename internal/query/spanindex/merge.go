@@ -11,8 +11,9 @@ const (
 	removedRow = math.MaxUint32
 	// endTerm follows every term.
 	endTerm = term(math.MaxUint64)
-	// termsPerStep takes a few milliseconds.
-	termsPerStep = 50_000
+	// These take a few milliseconds.
+	termsPerStep       = 50_000
+	tokenChunksPerStep = 16
 )
 
 // mergeInput reads the terms of one file in ascending order.
@@ -62,7 +63,31 @@ func mergeFiles(output io.Writer, files []*file, content footer, isRemoved func(
 	if content.Directory, err = m.mergeDictionaries(); err != nil {
 		return nil, err
 	}
-	return m.output.finish(content)
+	core, _ := m.output.finish(content) // m.output keeps the error.
+	tokens := tokenWriter{output: m.output}
+	for _, input := range m.inputs {
+		if err := m.copyTokens(input, &tokens); err != nil {
+			return nil, err
+		}
+	}
+	return tokens.finish(core)
+}
+
+func (m *merger) copyTokens(input *mergeInput, tokens *tokenWriter) error {
+	chunks, err := input.readTokenChunks()
+	for index := 0; index < len(chunks) && err == nil; index++ {
+		err = input.forEachTokenRow(chunks[index], func(row uint32, packed []byte) {
+			if newRow := input.newRows[row]; newRow != removedRow {
+				tokens.addRow(chunks[index].Key, newRow, packed)
+			}
+		})
+		if err == nil && index%tokenChunksPerStep == 0 {
+			if err := m.pause(); err != nil {
+				return err
+			}
+		}
+	}
+	return input.file.checkDamage(err)
 }
 
 func (m *merger) copyRows(input *mergeInput, rows *rowWriter) error {

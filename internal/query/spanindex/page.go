@@ -47,7 +47,6 @@ var errPageTooLarge = errors.New("the page has too many terms")
 // pageScanner adds the terms of pages to a builder.
 type pageScanner struct {
 	*builder
-	maxHeapBytes  int
 	intrinsicKeys [traceql.FieldGap + 1]*keyState
 	decoder       block.Decoder
 	fields        otlp.SpanFields
@@ -66,7 +65,7 @@ type serviceState struct {
 }
 
 func newPageScanner(start int64, maxHeapBytes int) *pageScanner {
-	s := &pageScanner{builder: newBuilder(start), maxHeapBytes: maxHeapBytes, serviceStates: make(map[string]*serviceState)}
+	s := &pageScanner{builder: newBuilder(start, maxHeapBytes), serviceStates: make(map[string]*serviceState)}
 	for _, kind := range slices.Concat(sourceIntrinsics, spanIntrinsics, pageIntrinsics) {
 		s.intrinsicKeys[kind] = s.getKeyState([]byte(getKey(traceql.Field{Kind: kind})))
 	}

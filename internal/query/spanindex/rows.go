@@ -13,14 +13,14 @@ import (
 // rowsPerChunk makes a chunk about 12 KB, which a match has to decode.
 const rowsPerChunk = 512
 
-// Range is an inclusive range of times in Unix microseconds.
+// Range is an inclusive range of times in Unix microseconds, or of rows.
 type Range struct{ Min, Max int64 }
 
 // AllTimes includes every time.
 var AllTimes = Range{math.MinInt64, math.MaxInt64}
 
-// noTimes overlaps only AllTimes.
-var noTimes = Range{math.MaxInt64, math.MinInt64}
+// emptyRange overlaps only AllTimes.
+var emptyRange = Range{math.MaxInt64, math.MinInt64}
 
 // Contains reports whether the range includes a time.
 func (r Range) Contains(unixMicro int64) bool { return r.Min <= unixMicro && unixMicro <= r.Max }
@@ -36,7 +36,7 @@ type Bounds struct {
 	SpanStart Range
 }
 
-var noBounds = Bounds{noTimes, noTimes}
+var noBounds = Bounds{emptyRange, emptyRange}
 
 func (b Bounds) overlaps(other Bounds) bool {
 	return b.Accepted.Overlaps(other.Accepted) && b.SpanStart.Overlaps(other.SpanStart)

@@ -88,9 +88,27 @@ type selector struct {
 	reader *fileReader
 	// cache holds the results of findRows. A query often repeats a key and a value in several scopes.
 	cache map[term]rowSet
+	// comparisons holds the results of selectComparison, because a selection with substrings is evaluated again for each chunk.
+	comparisons map[comparisonKey]comparisonResult
+	// tokenChunks is that of the file, if a comparison has patterns. tokenRows is the range of the rows whose tokens are searched.
+	tokenChunks []tokenChunk
+	tokenRows   Range
 	// hasUncoveredFilter says that the match of some filter so far lacked coversSpans.
 	hasUncoveredFilter bool
 	err                error
+}
+
+// comparisonKey has the operands, because selectDuration creates a new comparison of them in each evaluation.
+type comparisonKey struct{ left, right *traceql.Expression }
+
+// comparisonResult has the rows that may satisfy a comparison, of which those whose tokens lack patterns do not.
+type comparisonResult struct {
+	rows     rowSet
+	patterns []tokenPattern
+}
+
+func newSelector(reader *fileReader) *selector {
+	return &selector{reader: reader, cache: make(map[term]rowSet), comparisons: make(map[comparisonKey]comparisonResult), tokenRows: emptyRange}
 }
 
 // selectRows returns rows such that every trace that satisfies selection has one of them, in this file or another.
@@ -237,7 +255,7 @@ func getLookup(field traceql.Field, key keyHash, value traceql.Value, service []
 }
 
 // selectComparison takes a comparison of an indexed field with a literal.
-func (s *selector) selectComparison(comparison *traceql.Expression, service []byte) (rows rowSet) {
+func (s *selector) selectComparison(comparison *traceql.Expression, service []byte) rowSet {
 	field, literal := comparison.Left.Field, comparison.Right.Literal
 	key := hashKey(getKey(field))
 	if comparison.Operator == traceql.OperatorEqual {
@@ -246,13 +264,49 @@ func (s *selector) selectComparison(comparison *traceql.Expression, service []by
 	if comparison.Operator == traceql.OperatorMatch && string(literal.Text) == traceql.RedactedPattern {
 		return s.findRows(key.getRedactionTerm(), matchFull)
 	}
-	values, isComplete := s.listMatchingValues(key, comparison)
-	if !isComplete {
-		return s.findRows(key.getPresenceTerm(), matchFull)
+	result, isCached := s.comparisons[comparisonKey{comparison.Left, comparison.Right}]
+	if !isCached {
+		result = s.testValues(key, comparison, service)
+		s.comparisons[comparisonKey{comparison.Left, comparison.Right}] = result
 	}
+	if len(result.patterns) == 0 {
+		return result.rows
+	}
+	return s.searchTokens(key, result)
+}
+
+// testValues uses the dictionary of the key, if there is one.
+func (s *selector) testValues(key keyHash, comparison *traceql.Expression, service []byte) (result comparisonResult) {
+	values, isComplete := s.listMatchingValues(key, comparison)
 	for _, value := range values {
-		valueTerm, kind := getLookup(field, key, value, service, matchFull)
-		s.addRows(&rows, valueTerm, kind)
+		valueTerm, kind := getLookup(comparison.Left.Field, key, value, service, matchFull)
+		s.addRows(&result.rows, valueTerm, kind)
+	}
+	if isComplete {
+		return result
+	}
+	result.rows = s.findRows(key.getPresenceTerm(), matchFull)
+	if comparison.Operator == traceql.OperatorMatch && len(result.rows) > 0 {
+		result.patterns = compilePatterns(comparison.RequiredText)
+	}
+	if len(result.patterns) > 0 && s.tokenChunks == nil && s.err == nil {
+		s.tokenChunks, s.err = s.reader.readTokenChunks()
+	}
+	return result
+}
+
+// searchTokens returns result.rows without those of tokenRows whose tokens lack a pattern.
+func (s *selector) searchTokens(key keyHash, result comparisonResult) rowSet {
+	rows := slices.Clone(result.rows)
+	for _, chunk := range s.tokenChunks {
+		if s.err != nil || chunk.Key != key || !s.tokenRows.Overlaps(Range{int64(chunk.FirstRow), int64(chunk.LastRow)}) {
+			continue
+		}
+		s.err = s.reader.forEachTokenRow(chunk, func(row uint32, packed []byte) {
+			if s.tokenRows.Contains(int64(row)) && rows.has(int(row)) && !hasPatterns(packed, result.patterns) {
+				rows[row/64] &^= 1 << (row % 64)
+			}
+		})
 	}
 	return rows
 }

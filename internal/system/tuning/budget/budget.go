@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -33,6 +35,8 @@ type Budget struct {
 	readLiveBytes func() int64
 	// waitingReadCount counts the calls of Reserve that have not returned.
 	waitingReadCount atomic.Int64
+	isSaturated      atomic.Bool
+	queryLimiter     *rate.Limiter
 
 	mutex           sync.Mutex
 	released        chan struct{} // Closed at the next release. Nil while nothing waits.
@@ -48,8 +52,9 @@ type Budget struct {
 func New(limitBytes int64) *Budget {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	return &Budget{
-		limitBytes: limitBytes,
-		taskSlots:  make(chan struct{}, max(1, processorCount/processorsPerTask)),
+		limitBytes:   limitBytes,
+		taskSlots:    make(chan struct{}, max(1, processorCount/processorsPerTask)),
+		queryLimiter: newQueryLimiter(),
 		readLiveBytes: func() int64 {
 			metrics.Read(samples)
 			return int64(samples[0].Value.Uint64())
