@@ -101,7 +101,8 @@ func (l *link) readFrames() (err error) {
 func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
 	l.agentsMutex.Lock()
 	defer l.agentsMutex.Unlock()
-	isCongested := l.conn.GetBlockedBytes() > congestedLinkBytes
+	// A node that lacks processor time stalls its own writes, and fetches would add to its work.
+	isCongested := l.conn.GetBlockedBytes() > congestedLinkBytes && !l.hub.isSaturated.Load()
 	for messageType, body := range wire.Messages(frame) {
 		switch messageType {
 		case wire.TypeEnvelope:
