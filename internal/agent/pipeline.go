@@ -58,6 +58,8 @@ type pipeline struct {
 	services            []string
 	serviceSet          map[string]bool
 	omittedServiceCount uint64 // Of sources, so a name may count many times.
+	heaviestServices    []model.ServiceUsage
+	servicesListedAt    time.Time
 	prefetchIDs         []model.TraceID
 	librarySpans        spanCounts
 	otlpSpans           spanCounts

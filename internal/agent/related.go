@@ -110,7 +110,7 @@ func (p *pipeline) searchPredecessors(ctx context.Context, searches ...*rules.Re
 	case <-ctx.Done():
 		return searches
 	}
-	for _, start := range []ring.ScanPosition{ring.ScanRecent, ring.ScanAll} {
+	for _, start := range []ring.ScanPosition{{SkipsCompacted: true}, {}} {
 		waiting, group := map[model.TraceID][]*rules.RelatedSearch{}, rules.SearchGroup{}
 		for _, search := range searches {
 			if search.NeedsCandidates() {

@@ -37,7 +37,7 @@ func (a *Agent) replayClusterRules(ctx context.Context, cluster *settings.Settin
 	p.ingestMutex.Lock()
 	replay := ruleReplay{pipeline: p, evaluator: p.evaluator.CloneWithRules(definitions), endAt: time.Now()}
 	p.ingestMutex.Unlock()
-	for position, isDone := ring.ScanAll, len(definitions) == 0; !isDone; {
+	for position, isDone := (ring.ScanPosition{}), len(definitions) == 0; !isDone; {
 		if ctx.Err() != nil || !a.runAsOwner(func() { position, isDone = replay.evaluateTraces(ctx, position) }) {
 			return false
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/uplink"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
 // status is the body of GET /api/v1/status, and the source of the buffer's metrics.
@@ -31,6 +32,8 @@ type status struct {
 	ProducerCount    int             `json:"producer_count"`
 	RuleCount        int             `json:"rule_count"`
 	RuleDrops        model.RuleDrops `json:"rule_drops"`
+	// ServiceUsages is sorted by descending rate.
+	ServiceUsages []model.ServiceUsage `json:"service_usage"`
 	uplink.Status
 
 	librarySpans, otlpSpans   spanCounts
@@ -42,6 +45,12 @@ type status struct {
 // GetStatus returns the content of a heartbeat. The caller holds the mutex.
 func (p *pipeline) GetStatus() model.HostStatus {
 	host := p.Buffer.GetStatus()
+	if now := time.Now(); now.Sub(p.servicesListedAt) >= wire.HeartbeatInterval/2 {
+		usages := p.ListServices()
+		p.heaviestServices = usages[:min(len(usages), model.MaxHeaviestServiceCount)]
+		p.servicesListedAt = now
+	}
+	host.HeaviestServices = p.heaviestServices
 	host.RuleDrops = p.evaluator.GetDrops()
 	host.HasSettingsError = p.hasRulesError.Load() || p.hasRedactionError.Load() || p.evaluator.GetError() != nil
 	return host
@@ -60,6 +69,7 @@ func (a *Agent) getStatus() (result status, isOwner bool) {
 			result.PinCount, result.PinPressure = host.PinCount, host.PinPressure
 			result.PinnedBytes, result.PinCapacityBytes = host.PinnedBytes, host.PinCapacityBytes
 			result.RuleDrops = host.RuleDrops
+			result.ServiceUsages = append([]model.ServiceUsage{}, p.ListServices()...)
 			result.WaitingPinCount = p.GetWaitingPinCount()
 		})
 	})
@@ -78,11 +88,20 @@ func (a *Agent) getStatus() (result status, isOwner bool) {
 	return result, isOwner
 }
 
+var (
+	serviceBytesDescription = prometheus.NewDesc(
+		"retrace_agent_service_span_bytes_total", "Encoded size of one service's spans written to the buffer.", []string{"service"}, nil)
+	serviceHistoryDescription = prometheus.NewDesc(
+		"retrace_agent_service_history_seconds", "Time for which the ring has the spans of one service.", []string{"service"}, nil)
+)
+
 // statusCollector reads all values under one lock, so that ingest updates no atomic counter per span.
 type statusCollector struct{ agent *Agent }
 
 func (collector statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	prometheus.DescribeByCollect(collector, descriptions)
+	descriptions <- serviceBytesDescription
+	descriptions <- serviceHistoryDescription
 }
 
 func (collector statusCollector) Collect(metrics chan<- prometheus.Metric) {
@@ -95,7 +114,7 @@ func (collector statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	current, _ := collector.agent.getStatus()
 	toNumber := map[bool]float64{true: 1}
 	emitGauge("retrace_agent_buffer_bytes", "Size of the buffer.", float64(current.BufferBytes))
-	emitGauge("retrace_agent_history_seconds", "Age of the oldest span in the ring.", current.HistorySeconds)
+	emitGauge("retrace_agent_history_seconds", "Time for which the ring has the spans of all services.", current.HistorySeconds)
 	emitGauge("retrace_agent_ring_wrapped", "1 once the ring has overwritten spans.", toNumber[current.Wrapped])
 	emitGauge("retrace_agent_pins", "Traces that are pinned.", float64(current.PinCount))
 	emitGauge("retrace_agent_waiting_pins", "Pins whose trigger is deferred.", float64(current.WaitingPinCount))
@@ -107,6 +126,10 @@ func (collector statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("retrace_agent_settings_error", "1 if a part of that revision is not in force.", toNumber[current.SettingsError != ""])
 	emitCounter("retrace_agent_invalid_queue_records_total", "Malformed records in producer queues.", current.invalidRecordCount, nil)
 	emitCounter("retrace_agent_unlisted_services_total", "Resources whose service name exceeded the host's limit.", current.omittedServiceCount, nil)
+	for _, usage := range current.ServiceUsages {
+		metrics <- prometheus.MustNewConstMetric(serviceBytesDescription, prometheus.CounterValue, float64(usage.SpanBytes), usage.Name)
+		metrics <- prometheus.MustNewConstMetric(serviceHistoryDescription, prometheus.GaugeValue, usage.HistorySeconds, usage.Name)
+	}
 	for input, counts := range map[string]spanCounts{"library": current.librarySpans, "otlp": current.otlpSpans} {
 		labels := prometheus.Labels{"input": input}
 		emitCounter("retrace_agent_spans_total", "Spans written to the buffer.", counts.count, labels)

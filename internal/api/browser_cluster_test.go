@@ -104,12 +104,14 @@ func TestWebUIShowsTheNumbersBesideALongName(t *testing.T) {
 	proxy, status := startOverrideProxy(t, newFakeBackend()), newHealthyStatus(2)
 	status.Triggers = []model.TriggerCounts{{Name: longName, Accepted: 123_456, AcceptedPerSecond: 789}, {Name: "slow_checkout", Accepted: 5}}
 	status.Hosts[0].Host, status.Hosts[0].Services = longName, []string{longName, longName + "2"}
+	status.Hosts[0].HeaviestServices = []model.ServiceUsage{{Name: longName, BytesPerSecond: 765_000, HistorySeconds: 2}}
 	status.Coordinators = []model.CoordinatorStatus{{Name: longName, Address: longName, Reachable: true, Reason: longName}}
 	status.Shards = []model.ShardStatus{{Leader: longName, Replicas: []string{longName, longName}}}
 	proxy.setJSON("/api/v1/status", status)
 	proxy.setJSON("/api/v1/unresolved", map[string]any{"unresolved": []any{map[string]any{"name": longName, "setting": "external_destinations", "count": 42}}})
 	tab.OpenURL(proxy.url + "/cluster")
 	tab.WaitForText("[aria-label=Unresolved]", "42")
+	tab.WaitForText(`[aria-label="Heaviest services by host"]`, "765 KB/s")
 	tab.CheckLayout("cluster-long-names")
-	tab.WaitUntil(`[...document.querySelectorAll('.table-frame')].filter((frame) => frame.scrollWidth <= frame.clientWidth).length === 5`)
+	tab.WaitUntil(`[...document.querySelectorAll('.table-frame')].filter((frame) => frame.scrollWidth <= frame.clientWidth).length === 6`)
 }

@@ -137,7 +137,7 @@ func (n *Node) describeHosts() []model.AgentStatus {
 			Host: host.Name, Services: append([]string{}, host.GetInfo().Services...), Connected: host.IsResponsive() || isMoving,
 			Left: !leftAt.IsZero(), Expired: isExpired, LastHeardAt: host.GetLastHeardAt().UTC().Truncate(time.Millisecond),
 			Version: host.GetHello().Build.Release, SettingsRevision: host.GetHello().Settings.Revision, HasSettingsError: heartbeat.HasSettingsError,
-			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped,
+			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped, HeaviestServices: heartbeat.HeaviestServices,
 			PinCount: heartbeat.PinCount, PinnedBytes: heartbeat.PinnedBytes, PinPressure: heartbeat.PinPressure, RuleDrops: heartbeat.RuleDrops,
 		})
 	}

@@ -122,10 +122,14 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 		Severity: model.HealthDegraded, Code: "history_short",
 		Cause: describeMatches(fmt.Sprintf("Hosts with under %d s of history", minHistorySeconds), hosts,
 			func(host model.AgentStatus) (any, bool) {
-				return host.Host, host.Connected && host.Wrapped && host.HistorySeconds < minHistorySeconds
+				description := host.Host
+				if len(host.HeaviestServices) > 1 {
+					description += fmt.Sprintf(" (most spans from %q)", host.HeaviestServices[0].Name)
+				}
+				return description, host.Connected && host.Wrapped && host.HistorySeconds < minHistorySeconds
 			}),
 		Impact: "They may overwrite the spans of a slow request before its trigger arrives.",
-		Remedy: "Raise --buffer-size on these hosts, or find the service that writes so many spans.",
+		Remedy: "Raise --buffer-size on these hosts, or reduce the spans of their heaviest service.",
 	}}
 }
 

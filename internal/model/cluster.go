@@ -96,6 +96,8 @@ type AgentStatus struct {
 	SettingsRevision uint64    `json:"settings_revision"`
 	RuleDrops        RuleDrops `json:"rule_drops"`
 	HasSettingsError bool      `json:"has_settings_error,omitempty"`
+	// HeaviestServices is that of the last HostStatus.
+	HeaviestServices []ServiceUsage `json:"heaviest_services,omitempty"`
 	// LastHeardAt is on the clock of ClusterStatus.ReportedBy. It is zero if that node has never heard from the agent.
 	LastHeardAt time.Time `json:"last_heard_at,omitzero"`
 }

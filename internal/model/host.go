@@ -57,7 +57,7 @@ type HostInfo struct {
 
 // HostStatus is the content of an agent's heartbeat.
 type HostStatus struct {
-	SpanHistory      time.Duration // Age of the oldest span in the ring.
+	SpanHistory      time.Duration // The time for which the ring has the spans of all services.
 	Wrapped          bool          // The ring has overwritten spans, so SpanHistory is limited by its size.
 	PinCount         uint64
 	PinnedBytes      uint64 // Firm pins, in the arena and spilled.
@@ -67,6 +67,24 @@ type HostStatus struct {
 	RuleDrops   RuleDrops
 	// HasSettingsError says that a part of the cluster settings is not in force.
 	HasSettingsError bool
+	// HeaviestServices has up to MaxHeaviestServiceCount services, by descending rate.
+	HeaviestServices []ServiceUsage
+}
+
+const (
+	// MaxHeaviestServiceCount keeps heartbeats small, because every coordinator receives those of every host.
+	MaxHeaviestServiceCount = 5
+	// OtherServices is the ServiceUsage.Name of the services beyond a host's limit.
+	OtherServices = "(other)"
+)
+
+// ServiceUsage describes the spans of one service on one host.
+type ServiceUsage struct {
+	Name           string `json:"name"`
+	BytesPerSecond uint64 `json:"bytes_per_s"` // A mean over about 10 s.
+	// HistorySeconds is the time for which the host has all its spans, except in traces that include a service with a higher rate.
+	HistorySeconds float64 `json:"history_s"`
+	SpanBytes      uint64  `json:"span_bytes"` // A counter.
 }
 
 // LossInterval is a period in which a host may have lost input. StartAge >= EndAge.

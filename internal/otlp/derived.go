@@ -3,6 +3,7 @@ package otlp
 import (
 	"cmp"
 	"iter"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -12,6 +13,12 @@ import (
 
 // UnknownService names the service of a resource that has no service.name.
 const UnknownService = "unknown_service"
+
+// FormatServiceName returns a result of GetServiceName as triggers, the host registry and metrics carry it: at most 255 bytes of UTF-8.
+func FormatServiceName(name string) string {
+	const maxBytes = 255
+	return strings.ToValidUTF8(name[:min(len(name), maxBytes)], "?")
+}
 
 // GetServiceName returns the text of the service.name attribute of the source's resource, or UnknownService if it is
 // absent or empty.

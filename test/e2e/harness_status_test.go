@@ -16,6 +16,7 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/testutil"
+	"github.com/dalmora-pay/retrace/sdk"
 )
 
 // runCasesConcurrently is for subtests that mostly wait, which -parallel would limit to the core count.
@@ -54,6 +55,11 @@ func (f statusFleet) exportSpans(t *testing.T, hostIndex int, id client.TraceID,
 	sendTraces(t, f.Agents[hostIndex], buildTraces(id, fmt.Sprint("service-", hostIndex), spans...))
 }
 
+// connectService returns a provider for the service of exportSpans. Only the spans of that service overwrite its earlier ones.
+func (f statusFleet) connectService(t *testing.T, hostIndex int) *sdk.Provider {
+	return connectLibrary(t, f.Agents[hostIndex], sdk.WithServiceName(fmt.Sprint("service-", hostIndex)))
+}
+
 // exportCaller exports the root span 1 and its client span 2 on the first host.
 func (f statusFleet) exportCaller(t *testing.T) client.TraceID {
 	id := newTraceID()
@@ -81,7 +87,7 @@ func newSpanOfKind(kind ptrace.SpanKind, id, parentID uint64) testSpan {
 
 // overwriteSummaries writes several buffers of other requests, so that the host keeps no summary of an earlier one.
 func (f statusFleet) overwriteSummaries(t *testing.T, hostIndex int) {
-	provider := connectLibrary(t, f.Agents[hostIndex])
+	provider := f.connectService(t, hostIndex)
 	for range 100 {
 		for range 500 {
 			name := ""
@@ -97,7 +103,7 @@ func (f statusFleet) overwriteSummaries(t *testing.T, hostIndex int) {
 
 // overwriteOldestSpans writes large spans until the ring wraps for the first time, so that the summaries remain.
 func (f statusFleet) overwriteOldestSpans(t *testing.T, hostIndex int) {
-	provider, name := connectLibrary(t, f.Agents[hostIndex]), make([]byte, 32<<10)
+	provider, name := f.connectService(t, hostIndex), make([]byte, 32<<10)
 	testutil.WaitUntil(t, "the ring wraps", func() bool {
 		_, _ = rand.Read(name) // It never fails.
 		_, span := provider.Tracer("test").Start(t.Context(), hex.EncodeToString(name))

@@ -33,7 +33,7 @@ import (
 )
 
 func connectLibrary(t *testing.T, agent *localcluster.Node, options ...sdk.Option) *sdk.Provider {
-	provider := sdk.NewProvider(append(options, sdk.WithSocketPath(agent.SocketPath), sdk.WithServiceName("service-on-"+agent.Host))...)
+	provider := sdk.NewProvider(append([]sdk.Option{sdk.WithSocketPath(agent.SocketPath), sdk.WithServiceName("service-on-" + agent.Host)}, options...)...)
 	t.Cleanup(func() { _ = provider.Shutdown(t.Context()) })
 	require.NoError(t, provider.WaitUntilConnected(newWaitContext(t)))
 	return provider

@@ -74,7 +74,7 @@ func sendContext(t *testing.T, provider *sdk.Provider, propagator propagation.Te
 }
 
 func (f statusFleet) receiveContext(t *testing.T, hostIndex int, headers propagation.MapCarrier, kind oteltrace.SpanKind) {
-	provider := connectLibrary(t, f.Agents[hostIndex])
+	provider := f.connectService(t, hostIndex)
 	_, span := provider.Tracer("test").Start(provider.Propagator().Extract(t.Context(), maps.Clone(headers)), "receive", oteltrace.WithSpanKind(kind))
 	span.End()
 }
@@ -142,7 +142,7 @@ func testLaggingPlugin(t *testing.T) {
 // The period starts when the service wrote the root, and not when the agent read it from the queue.
 func testRootReadLate(t *testing.T, stopAgent func(*localcluster.Node)) {
 	fleet := startStatusFleet(t)
-	agent, caller := fleet.Agents[0], connectLibrary(t, fleet.Agents[0])
+	agent, caller := fleet.Agents[0], fleet.connectService(t, 0)
 	stopAgent(agent)
 	for range 8 { // The root then waits in the library's backlog, which outlives the agent's files.
 		_, span := caller.Tracer("test").Start(t.Context(), strings.Repeat("x", 1<<18))

@@ -253,6 +253,9 @@ func (b *Buffer) GetStatus() model.HostStatus {
 	return status
 }
 
+// ListServices returns the volume and the history of each service, by descending rate.
+func (b *Buffer) ListServices() []model.ServiceUsage { return b.ring.ListServices(b.clock.Now) }
+
 // ForEachSpan visits the trace's spans that the ring still holds, without redaction. The arguments of visit are valid
 // until it returns, and it must not use the Buffer.
 func (b *Buffer) ForEachSpan(id model.TraceID, visit func(source *otlp.Source, span []byte)) {

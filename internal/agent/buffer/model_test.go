@@ -45,6 +45,8 @@ type modelRun struct {
 	traces  []*modelTrace
 	byID    map[model.TraceID]*modelTrace
 	visitID uint64
+	// hasTiers adds many services with skewed rates, which share traces.
+	hasTiers bool
 }
 
 func hashSpan(source *otlp.Source, span []byte) uint64 {
@@ -64,8 +66,12 @@ func (run *modelRun) writeVisit(trace *modelTrace) {
 	if run.random.IntN(4) == 0 {
 		source = makeSource(strings.Repeat("s", run.drawSize(20)))
 	}
+	typicalBytes := 3000
+	if run.hasTiers && run.random.IntN(3) == 0 {
+		source, typicalBytes = makeSource(fmt.Sprint("service-", run.random.IntN(1<<run.random.IntN(6)))), 300
+	}
 	for range spanCount {
-		span := makeSpan(trace.id, uint64(len(trace.spans)), run.drawSize(3000), run.visitID/500%3 == 0)
+		span := makeSpan(trace.id, uint64(len(trace.spans)), run.drawSize(typicalBytes), run.visitID/500%3 == 0)
 		trace.spans = append(trace.spans, modelSpan{hashSpan(source, span), run.clock.Now, trace.latest != nil})
 		run.AddSpan(source, trace.id, span, map[bool]model.InputKind{true: model.InputLibrary, false: model.InputStock}[exact])
 	}
@@ -168,14 +174,14 @@ func (run *modelRun) requireOnlyLongTracesPinned() {
 }
 
 func FuzzNoSilentLoss(f *testing.F) {
-	for seed := range uint64(3) {
+	for seed := range uint64(6) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		run := &modelRun{
 			fixture: newFixture(t, func(o *Options) { o.SpillBytes = int64(seed%3) << 28 }),
-			random:  rand.New(rand.NewPCG(seed, 0)), byID: map[model.TraceID]*modelTrace{},
+			random:  rand.New(rand.NewPCG(seed, 0)), byID: map[model.TraceID]*modelTrace{}, hasTiers: seed/3%2 == 1,
 		}
 		for range 12_000 {
 			run.applyOperation()

@@ -29,7 +29,7 @@ const (
 	bufferFileName = "buffer"
 	spillFileName  = "pins"
 	formatMagic    = 0x46425452 // "RTBF" in little-endian order.
-	formatVersion  = 3
+	formatVersion  = 4
 
 	maxRecoveryDuration = 5 * time.Second
 )
@@ -174,7 +174,7 @@ func (b *Buffer) assembleParts() {
 	mapped.Cut[header](&memory, 1)
 	roots := mapped.Cut[uint32](&memory, getMaxPinCount(b.options.SizeBytes)+1)
 	arenaMemory := mapped.Cut[byte](&memory, getArenaBudget(b.options.SizeBytes))
-	b.ring = ring.New(memory, b.options.Compression)
+	b.ring = ring.New(memory, b.getTierMemory(), b.options.Compression)
 	memory = b.getTrailerMemory()
 	b.trailer = &mapped.Cut[trailer](&memory, 1)[0]
 	b.arena = arena.New(arenaMemory, mapped.Cut[byte](&memory, getSpillLogBytes(b.options.SizeBytes)), b.spillFile, int(b.options.SpillBytes))
@@ -207,6 +207,12 @@ func (b *Buffer) getExtraRootMemory() []byte {
 	return b.file.Data[end-getExtraRootBytes(b.options.SizeBytes) : end]
 }
 
+// getTierMemory returns the state of the ring's higher tiers, which precedes those roots. Before format version 4 it belongs to the ring's pages.
+func (b *Buffer) getTierMemory() []byte {
+	end := len(b.file.Data) - cap(b.getExtraRootMemory())
+	return b.file.Data[end-ring.GetTierBytes(int(b.options.SizeBytes)) : end]
+}
+
 // getTrailerMemory returns the end of the file, from the trailer on. In format version 1 it belongs to the ring.
 func (b *Buffer) getTrailerMemory() []byte {
 	size := b.options.SizeBytes
@@ -215,10 +221,10 @@ func (b *Buffer) getTrailerMemory() []byte {
 	return b.file.Data[(len(b.file.Data)-reservedBytes)&^(mapped.Alignment-1):]
 }
 
-// attachTrailer takes the extra roots, the extension and the trailer's memory from the ring, and initializes what a new file or an earlier
+// attachTrailer takes the memory from getTierMemory on from the ring's pages, and initializes what a new file or an earlier
 // format version lacks. Version 2 has only the keys of its overwritten traces, so its history starts again.
 func (b *Buffer) attachTrailer() {
-	b.ring.ReserveTail(cap(b.getExtraRootMemory()), b.overwritten) // Up to the end of the file.
+	b.ring.ReserveTail(cap(b.getTierMemory()), b.overwritten) // Up to the end of the file.
 	if b.header.version < 2 {
 		clear(b.getTrailerMemory())
 		kinds, lastRecordAt := b.ring.DescribeInput()
@@ -229,6 +235,9 @@ func (b *Buffer) attachTrailer() {
 	if b.header.version < 3 {
 		clear(b.getExtraRootMemory())
 		b.overwritten.Initialize(b.ring.GetEvictionTime())
+	}
+	if b.header.version < 4 {
+		clear(b.getTierMemory())
 		mapped.Commit(&b.header.version, formatVersion)
 	}
 }
@@ -327,7 +336,7 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata, useMetadata mappe
 	wasClosed := b.header.isClosed == 1
 	isHandoff := wasClosed && b.options.WaitForRelease != nil
 	mapped.Commit(&b.header.isClosed, 0)
-	lateTraces, err := b.ring.Recover(isHandoff)
+	lateTraces, err := b.ring.Recover(isHandoff, b.header.version >= 4)
 	if err != nil {
 		return err
 	}

@@ -51,10 +51,7 @@ func (ringSpanVisitor) VisitBreadcrumbs([]byte) {}
 func (visit ringSpanVisitor) VisitSpan(span *ring.Span) { visit(span) }
 
 // HasInheritedSpans reports whether the ring may have spans that an earlier process added.
-func (b *Buffer) HasInheritedSpans() bool {
-	start := b.ring.GetHistoryStart()
-	return start != 0 && start <= b.openedAtClock
-}
+func (b *Buffer) HasInheritedSpans() bool { return b.ring.HasRecordsFrom(b.openedAtClock) }
 
 // ExpectSpans is ring.Ring.ExpectSpans.
 func (b *Buffer) ExpectSpans(sizeBytes int) { b.ring.ExpectSpans(sizeBytes) }

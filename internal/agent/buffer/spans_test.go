@@ -47,7 +47,7 @@ func TestScanTracesVisitsEachTraceOnceInOrder(t *testing.T) {
 	}
 	addTraces(20_000)
 	stepCount := 0
-	for position, isDone := ring.ScanAll, false; !isDone; stepCount++ {
+	for position, isDone := (ring.ScanPosition{}), false; !isDone; stepCount++ {
 		addTraces(200)
 		position, isDone = f.ScanTraces(position, func(id model.TraceID) { actual = append(actual, id) })
 	}

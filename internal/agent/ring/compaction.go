@@ -33,20 +33,25 @@ const (
 	maxShortenedSpanBytes = 4 << 10
 )
 
-// compactor holds the block that is being built. It is empty between calls of Ring methods, so it needs no recovery.
+// compactor is the state of a compaction. It is empty between calls of Ring methods, so it needs no recovery.
 type compactor struct {
+	stagedBytes     int             // The size of all blocks if no span had been discarded, plus that of renewed sources.
+	stagedCount     int             // Of the fragments of all blocks.
+	smallBlockCount int             // The number of next blocks with the target smallBlockBytes.
+	spanRecords     []*recordHeader // Of the fragment that is being staged.
+	spanSources     []uint64        // Parallel to spanRecords.
+	breadcrumbs     summary.Breadcrumbs
+	prefetchedCount int // The number of uncompacted traces, from the oldest, that prefetchOldestTraces has covered.
+	encodedFragment []byte
+}
+
+// blockBuilder holds the block that a compaction builds for one tier.
+type blockBuilder struct {
 	compressor         compressor
 	encodingChoice     encodingChoice
-	block              []byte
-	stagedBytes        int             // The size of block if no span had been discarded, plus that of renewed sources.
-	smallBlockCount    int             // The number of next blocks with the target smallBlockBytes.
-	spanRecords        []*recordHeader // Of the fragment that is being staged.
-	spanSources        []uint64        // Parallel to spanRecords.
+	data               []byte
 	fragments          []fragment
-	breadcrumbs        summary.Breadcrumbs
 	encodedBreadcrumbs []byte // Of all fragments.
-	prefetchedCount    int    // The number of uncompacted traces, from the oldest, that prefetchOldestTraces has covered.
-	encodedFragment    []byte
 }
 
 // compactUntil compacts the oldest traces until the recent log holds at most maxBytes.
@@ -64,21 +69,22 @@ func (r *Ring) compactBlock(requiredTail uint64) {
 		targetBytes = smallBlockBytes
 		s.smallBlockCount--
 	}
-	for len(log.getUncompactedTraces()) > 0 && s.stagedBytes < targetBytes && len(s.fragments) < maxFragmentsPerBlock &&
+	for len(log.getUncompactedTraces()) > 0 && s.stagedBytes < targetBytes && s.stagedCount < maxFragmentsPerBlock &&
 		r.canStage(log.getUncompactedTraces()[0], requiredTail) {
 		if s.prefetchedCount == 0 {
 			s.prefetchedCount = r.prefetchOldestTraces()
 		}
 		s.prefetchedCount--
 		for rest := r.stageFragment(log.popUncompactedTrace(), requiredTail); rest != 0; rest = r.stageFragment(rest, requiredTail) {
-			if !r.canStage(rest, requiredTail) {
+			canContinue := r.canStage(rest, requiredTail)
+			r.flushBlocks() // The next fragment of the trace depends on the tier of this one.
+			if !canContinue {
 				log.postponeTrace(rest)
 				break
 			}
-			r.flushBlock()
 		}
 	}
-	r.flushBlock()
+	r.flushBlocks()
 	tail := log.head
 	if uncompacted := log.getUncompactedTraces(); len(uncompacted) > 0 {
 		tail = uncompacted[0]
@@ -90,13 +96,14 @@ func (r *Ring) compactBlock(requiredTail uint64) {
 // stageFragment adds the record at position and its successors to the block. If the block fills first or canStage refuses
 // one, it returns the position of the next successor, and otherwise zero.
 func (r *Ring) stageFragment(position, requiredTail uint64) uint64 {
-	s, record := &r.compactor, r.recent.getRecord(position)
-	s.fragments = append(s.fragments, fragment{})
-	staged := &s.fragments[len(s.fragments)-1]
-	staged.firstArrivedAt, staged.offset = record.arrivedAt, uint32(len(s.block))
+	s, first := &r.compactor, r.recent.getRecord(position)
+	record, recordCount := first, uint32(0)
 	s.breadcrumbs.Reset()
 	for s.spanRecords = s.spanRecords[:0]; ; record = r.recent.getRecord(position) {
-		s.stageRecord(staged, record)
+		if record.kind != kindWatch {
+			recordCount++
+		}
+		s.stageRecord(record)
 		if record.successor == 0 {
 			position = 0
 			break
@@ -106,53 +113,74 @@ func (r *Ring) stageFragment(position, requiredTail uint64) uint64 {
 			break
 		}
 	}
-	r.finishFragment(staged, record)
+	r.finishFragment(first, record, recordCount)
 	return position
 }
 
-// finishFragment copies the staged spans into the block, unless a revision or a firm pin holds them.
-func (r *Ring) finishFragment(staged *fragment, last *recordHeader) {
-	s := &r.compactor
+// finishFragment copies the staged spans into the block of their tier, unless a revision or a firm pin holds them.
+func (r *Ring) finishFragment(first, last *recordHeader, recordCount uint32) {
+	s, t := &r.compactor, r.chooseFragmentTier(last, recordCount)
+	block := &t.block
+	block.fragments = append(block.fragments, fragment{})
+	s.stagedCount++
 	last.compacted = true
+	staged := &block.fragments[len(block.fragments)-1]
 	staged.traceID = last.traceID
 	staged.summary = last.summary
-	staged.watch, staged.lastArrivedAt, staged.spanCount = last.watch, last.arrivedAt, uint32(len(s.spanRecords))
+	staged.watch = last.watch
+	staged.firstArrivedAt, staged.lastArrivedAt = first.arrivedAt, last.arrivedAt
+	staged.recordCount, staged.spanCount = recordCount, uint32(len(s.spanRecords))
+	staged.offset = uint32(len(block.data))
 	if last.watch != WatchStored && last.pinState != pinHeld {
-		r.stageSpans(staged)
+		r.stageSpans(t, staged)
 	}
-	staged.length = uint32(len(s.block)) - staged.offset
-	start := len(s.encodedBreadcrumbs)
-	s.encodedBreadcrumbs = s.breadcrumbs.AppendTo(s.encodedBreadcrumbs)
-	staged.breadcrumbs = s.encodedBreadcrumbs[start:]
+	staged.length = uint32(len(block.data)) - staged.offset
+	start := len(block.encodedBreadcrumbs)
+	block.encodedBreadcrumbs = s.breadcrumbs.AppendTo(block.encodedBreadcrumbs)
+	staged.breadcrumbs = block.encodedBreadcrumbs[start:]
+}
+
+// chooseFragmentTier returns the highest tier among the services of the staged spans and the trace's previous fragment.
+func (r *Ring) chooseFragmentTier(last *recordHeader, recordCount uint32) *tier {
+	tierIndex := 0
+	if len(r.activeTiers) == 1 {
+		return r.getBaseTier()
+	}
+	for _, record := range r.compactor.spanRecords {
+		if sender := r.findService(record.getSourcePosition()); sender != nil {
+			tierIndex = max(tierIndex, sender.tierIndex)
+		}
+	}
+	if tierIndex < r.activeTiers[0].getIndex() && mayFollowFragment(recordCount, &last.summary, last.watch) {
+		tierIndex = max(tierIndex, r.getTier(r.findFragment(last.traceID, last.traceID.Fingerprint())).getIndex())
+	}
+	return &r.tiers[tierIndex]
 }
 
 // stageSpans appends the spans of a fragment to the block.
-func (r *Ring) stageSpans(staged *fragment) {
-	s, startPosition := &r.compactor, r.summaries.head
+func (r *Ring) stageSpans(t *tier, staged *fragment) {
+	s, startPosition := &r.compactor, t.summaries.head
 	s.spanSources = s.spanSources[:0]
 	for _, record := range s.spanRecords {
-		source := r.renewSource(record.getSourcePosition())
+		source := r.renewSource(t, record.getSourcePosition())
 		s.spanSources = append(s.spanSources, source)
-		if source >= r.summaries.tail && (staged.oldestSource == 0 || source < staged.oldestSource) {
+		if source >= t.summaries.tail && (staged.oldestSource == 0 || source < staged.oldestSource) {
 			staged.oldestSource = source
 		}
 	}
-	s.stagedBytes += int(r.summaries.head - startPosition) // Renewed sources precede all fragments of the block.
+	s.stagedBytes += int(t.summaries.head - startPosition) // Renewed sources precede all fragments of the block.
 
-	if r.stageEncodedFragment() {
+	if r.stageEncodedFragment(&t.block) {
 		return
 	}
 	var previousSource uint64
 	for index, record := range s.spanRecords {
-		s.appendEntry(record, s.spanSources[index], previousSource)
+		t.block.appendEntry(record, s.spanSources[index], previousSource)
 		previousSource = s.spanSources[index]
 	}
 }
 
-func (s *compactor) stageRecord(staged *fragment, record *recordHeader) {
-	if record.kind != kindWatch {
-		staged.recordCount++
-	}
+func (s *compactor) stageRecord(record *recordHeader) {
 	if record.isSpan() {
 		s.spanRecords = append(s.spanRecords, record)
 		s.stagedBytes += int(record.payloadBytes)
@@ -162,7 +190,7 @@ func (s *compactor) stageRecord(staged *fragment, record *recordHeader) {
 }
 
 // appendEntry adds a span to the block. previousSource is the source position of the fragment's last span.
-func (s *compactor) appendEntry(record *recordHeader, source, previousSource uint64) {
+func (b *blockBuilder) appendEntry(record *recordHeader, source, previousSource uint64) {
 	span := record.getSpan()
 	var descriptor uint64
 	if len(span) >= traceIDFieldBytes && len(span) <= maxShortenedSpanBytes &&
@@ -173,27 +201,33 @@ func (s *compactor) appendEntry(record *recordHeader, source, previousSource uin
 		descriptor |= entryIsHint
 	}
 	if source == previousSource {
-		s.block = binary.AppendUvarint(s.block, descriptor)
+		b.data = binary.AppendUvarint(b.data, descriptor)
 	} else {
-		s.block = binary.AppendUvarint(binary.AppendUvarint(s.block, descriptor|entryHasSource), source)
+		b.data = binary.AppendUvarint(binary.AppendUvarint(b.data, descriptor|entryHasSource), source)
 	}
-	s.block = append(bufferpool.GrowScratch(s.block, len(span)), span...)
+	b.data = append(bufferpool.GrowScratch(b.data, len(span)), span...)
 }
 
-// flushBlock commits the block and then its fragments.
-func (r *Ring) flushBlock() {
-	s := &r.compactor
-	if len(s.fragments) == 0 {
-		return
+func (r *Ring) flushBlocks() {
+	for _, t := range r.activeTiers {
+		if len(t.block.fragments) > 0 {
+			r.flushBlock(t)
+		}
 	}
-	kind, body := s.compressor.compressBlock(s.block, len(s.block)-s.encodingChoice.blockBytes)
-	s.encodingChoice.finishBlock(len(s.block), len(body))
-	blockPosition := r.appendFrame(&r.spans, kind, WatchNone, body)
-	for index := range s.fragments {
-		s.fragments[index].blockPosition = blockPosition
-		r.appendFragment(&s.fragments[index])
+	r.compactor.stagedBytes, r.compactor.stagedCount = 0, 0
+}
+
+// flushBlock commits the tier's block and then its fragments.
+func (r *Ring) flushBlock(t *tier) {
+	b := &t.block
+	kind, body := b.compressor.compressBlock(r.compression, b.data, len(b.data)-b.encodingChoice.blockBytes)
+	b.encodingChoice.finishBlock(len(b.data), len(body))
+	blockPosition := r.appendFrame(&t.spans, kind, WatchNone, body)
+	for index := range b.fragments {
+		b.fragments[index].blockPosition = blockPosition
+		r.appendFragment(t, &b.fragments[index])
 	}
-	s.block = bufferpool.ReleaseScratch(s.block)
-	s.compressor.output = bufferpool.ReleaseScratch(s.compressor.output)
-	s.fragments, s.encodedBreadcrumbs, s.stagedBytes = s.fragments[:0], s.encodedBreadcrumbs[:0], 0
+	b.data = bufferpool.ReleaseScratch(b.data)
+	b.compressor.output = bufferpool.ReleaseScratch(b.compressor.output)
+	b.fragments, b.encodedBreadcrumbs = b.fragments[:0], b.encodedBreadcrumbs[:0]
 }

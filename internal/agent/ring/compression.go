@@ -88,13 +88,12 @@ func isWorthDecoding(savedBytes, rawBytes int) bool { return savedBytes >= rawBy
 // compressor compresses blocks.
 type compressor struct {
 	backoff
-	mode   Compression
 	output []byte
 }
 
 // compressBlock returns the body to store. entryBytes is the part of block that is not in encoded fragments.
-func (c *compressor) compressBlock(block []byte, entryBytes int) (frameKind, []byte) {
-	if c.mode == CompressionNone || entryBytes <= len(block)/minEntryShare || len(block) > compression.MaxBytes || c.takeSkip() {
+func (c *compressor) compressBlock(mode Compression, block []byte, entryBytes int) (frameKind, []byte) {
+	if mode == CompressionNone || entryBytes <= len(block)/minEntryShare || len(block) > compression.MaxBytes || c.takeSkip() {
 		return frameRawBlock, block
 	}
 	var isCompressed bool

@@ -29,7 +29,13 @@ func (r *Ring) ExpectSpans(sizeBytes int) {
 // getExtraDemandBytes returns what the next chunk of input may add to the pool beyond minFreeBytes.
 func (r *Ring) getExtraDemandBytes() int {
 	// Expected input may be all source, which enters the pool at once.
-	return max(r.getCompactionDemandBytes(), min(r.demand.expectedBytes, len(r.recent.data))-minSpareBytes)
+	demandBytes := max(r.getCompactionDemandBytes(), min(r.demand.expectedBytes, len(r.recent.data))-minSpareBytes)
+	return demandBytes + r.getTierDemandBytes()
+}
+
+// getTierDemandBytes returns a page for each log above the base tier, all of which may begin one at the same time.
+func (r *Ring) getTierDemandBytes() int {
+	return 2 * (len(r.activeTiers) - 1) * pageBytes
 }
 
 func (r *Ring) getCompactionDemandBytes() int {
@@ -42,7 +48,7 @@ func (r *Ring) getCompactionDemandBytes() int {
 	if remainder := capacity - (log.head - log.lapStart); r.demand.expectedBytes > 0 && remainder < inputBytes {
 		inputBytes += remainder // The padding.
 	}
-	requiredTail := log.head + inputBytes - min(capacity, r.compactor.compressor.mode.getMaxRecentBytes())
+	requiredTail := log.head + inputBytes - min(capacity, r.compression.getMaxRecentBytes())
 	if count, _ := slices.BinarySearch(log.largeRecords, requiredTail); count > 0 {
 		position := log.largeRecords[count-1]
 		requiredTail = max(requiredTail, position+getRecordSize(int(log.getRecord(position).payloadBytes)))
@@ -61,7 +67,7 @@ func (r *Ring) canStage(position, requiredTail uint64) bool {
 
 // hasSpareCapacity reports whether compaction may spend sizeBytes on optional work.
 func (r *Ring) hasSpareCapacity(sizeBytes int) bool {
-	return r.demand.hasOverrun || r.pool.hasCapacity(minSpareBytes+r.compactor.stagedBytes+sizeBytes)
+	return r.demand.hasOverrun || r.pool.hasCapacity(minSpareBytes+r.getTierDemandBytes()+r.compactor.stagedBytes+sizeBytes)
 }
 
 // postponeTrace makes the record at position the oldest uncompacted one of its trace.

@@ -23,7 +23,7 @@ func (discardingVisitor) VisitSpan(*Span) {}
 // Small spans displace the spans of large sources, which compaction then appends again.
 func TestRenewalOfLargeSourcesEvictsNothingUnlessTheRingIsFull(t *testing.T) {
 	for _, test := range []struct{ sourceCount, sourceBytes int }{{2, 240_000}, {150, 3000}} {
-		r, random := New(make([]byte, 8<<20), CompressionDelayed), rand.NewChaCha8([32]byte{})
+		r, random := New(make([]byte, 8<<20), make([]byte, GetTierBytes(8<<20)), CompressionDelayed), rand.NewChaCha8([32]byte{})
 		r.Initialize()
 		var now summary.Time
 		var ids []model.TraceID // By arrival time, from 1.
@@ -38,9 +38,9 @@ func TestRenewalOfLargeSourcesEvictsNothingUnlessTheRingIsFull(t *testing.T) {
 			var id model.TraceID
 			_, _ = random.Read(id[:])
 			_, _ = random.Read(span)
-			spansTail, summariesTail := r.spans.tail, r.summaries.tail
+			spansTail, summariesTail := r.tiers[0].spans.tail, r.tiers[0].summaries.tail
 			now, ids = now+1, append(ids, id)
-			if r.AddSpan(now, id, source, span, 0, model.InputLibrary); r.spans.tail != spansTail || r.summaries.tail != summariesTail {
+			if r.AddSpan(now, id, source, span, 0, model.InputLibrary); r.tiers[0].spans.tail != spansTail || r.tiers[0].summaries.tail != summariesTail {
 				require.Failf(t, "AddSpan has evicted records", "span %d, %+v", now, test)
 			}
 		}

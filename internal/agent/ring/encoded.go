@@ -136,10 +136,10 @@ func (c *encodingChoice) finishBlock(rawBytes, storedBytes int) {
 
 // stageEncodedFragment appends the staged spans to the block as an encoded fragment. It returns false if entries are the better
 // form: for few bytes, long values, or spans that differ more from each other than from those of other traces.
-func (r *Ring) stageEncodedFragment() bool {
+func (r *Ring) stageEncodedFragment(builder *blockBuilder) bool {
 	s, encoded := &r.compactor, &r.encoder.encodedSpans
-	choice := &s.encodingChoice
-	if s.compressor.mode == CompressionNone || choice.remainingCount == 0 || !isEncodable(countSpanBytes(s.spanRecords)) || choice.takeSkip() {
+	choice := &builder.encodingChoice
+	if r.compression == CompressionNone || choice.remainingCount == 0 || !isEncodable(countSpanBytes(s.spanRecords)) || choice.takeSkip() {
 		return false
 	}
 	choice.remainingCount--
@@ -149,9 +149,9 @@ func (r *Ring) stageEncodedFragment() bool {
 	if choice.recordResult(isSmall); !isSmall {
 		return false
 	}
-	start := len(s.block)
-	s.block = encoded.appendTo(s.block)
-	choice.blockBytes += len(s.block) - start
+	start := len(builder.data)
+	builder.data = encoded.appendTo(builder.data)
+	choice.blockBytes += len(builder.data) - start
 	return true
 }
 
@@ -197,7 +197,7 @@ type sourceCheck struct {
 // checkSource reports whether a span came from the Go library, and the ring still has its source. Spans that came over OTLP may have
 // been sent twice, which a pin detects by their bytes.
 func (r *Ring) checkSource(check *sourceCheck, position uint64, isHint bool) bool {
-	if isHint || position < r.summaries.tail {
+	if isHint || !r.holdsFrame(position) {
 		return false
 	}
 	if position == check.position {

@@ -2,6 +2,7 @@ package ring
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -10,7 +11,7 @@ import (
 // fragment summarizes consecutive records of one trace.
 type fragment struct {
 	traceID      model.TraceID
-	nextInBucket uint64          // The distance to an older fragment, or zero. A chain holds all fragments of a trace.
+	nextInBucket uint64          // The distance to an older fragment, or zero. A chain holds all fragments of a trace in its tier.
 	summary      summary.Summary // As of the fragment's last record.
 	watch        Watch
 
@@ -39,6 +40,11 @@ func (f *fragment) appendTo(dst []byte) []byte {
 	return append(dst, f.breadcrumbs...)
 }
 
+// mayFollowFragment reports whether a fragment with these values may have a predecessor, which may hold only a watch state.
+func mayFollowFragment(recordCount uint32, counts *summary.Summary, watch Watch) bool {
+	return recordCount != counts.RecordCount || watch != WatchNone
+}
+
 // fragmentBody is an encoded fragment. This process wrote or verified it.
 type fragmentBody []byte
 
@@ -48,7 +54,7 @@ const (
 )
 
 func (r *Ring) readFragmentBody(stored frame) fragmentBody {
-	return r.summaries.readBody(stored, &r.fragmentScratch)
+	return r.getTier(stored.bodyPosition).summaries.readBody(stored, &r.fragmentScratch)
 }
 
 func (body fragmentBody) getLastArrivalTime() summary.Time {
@@ -78,7 +84,7 @@ func (body fragmentBody) getBlockPosition() uint64 {
 
 // readFragment decodes the fragment at position. The result is valid until the next read of a fragment.
 func (r *Ring) readFragment(position uint64) *fragment {
-	f, stored := &r.fragment, r.summaries.readFrame(position)
+	f, stored := &r.fragment, r.getTier(position).summaries.readFrame(position)
 	body := r.readFragmentBody(stored)
 	var values [12]uint64
 	f.traceID = model.TraceID(body)
@@ -92,36 +98,55 @@ func (r *Ring) readFragment(position uint64) *fragment {
 	return f
 }
 
-func (r *Ring) appendFragment(f *fragment) {
+func (r *Ring) appendFragment(t *tier, f *fragment) {
 	if f.oldestSource != 0 {
-		r.recordSourceDistance(f.oldestSource)
+		t.recordSourceDistance(f.oldestSource)
 	}
 	fingerprint := f.traceID.Fingerprint()
-	chain := r.fragments.getBucket(fingerprint)
-	f.nextInBucket = r.summaries.getDistance(r.summaries.head, chain.getNewest(r.summaries.head))
+	chain := t.fragments.getBucket(fingerprint)
+	f.nextInBucket = t.summaries.getDistance(t.summaries.head, chain.getNewest(t.summaries.head))
 	r.compactor.encodedFragment = f.appendTo(r.compactor.encodedFragment[:0])
-	chain.setNewest(r.appendFrame(&r.summaries, frameFragment, f.watch, r.compactor.encodedFragment), fingerprint)
+	chain.setNewest(r.appendFrame(&t.summaries, frameFragment, f.watch, r.compactor.encodedFragment), fingerprint)
 }
 
-// forEachFragment visits the fragments with this fingerprint, newest first, until visit returns false.
+// forEachFragment visits the fragments with this fingerprint, those of each trace newest first, until visit returns false.
 func (r *Ring) forEachFragment(fingerprint model.Fingerprint, visit func(id model.TraceID, position uint64) bool) {
-	chain := r.fragments.getBucket(fingerprint)
-	if !chain.mayContain(fingerprint) {
-		return
-	}
-	var filter uint16
-	for position := chain.getNewest(r.summaries.head); position >= r.summaries.tail; {
-		body := r.readFragmentBody(r.summaries.readFrame(position))
-		distance, _ := binary.Uvarint(body[fragmentUvarintOffset:])
-		id := model.TraceID(body)
-		actual := id.Fingerprint()
-		if actual == fingerprint && !visit(id, position) {
-			return
+	r.forEachFragmentIn(r.activeTiers, fingerprint, visit)
+}
+
+func (r *Ring) forEachFragmentIn(tiers []*tier, fingerprint model.Fingerprint, visit func(id model.TraceID, position uint64) bool) {
+	for _, t := range tiers {
+		chain := t.fragments.getBucket(fingerprint)
+		if !chain.mayContain(fingerprint) {
+			continue
 		}
-		filter |= getFilterBits(actual)
-		position = followLink(position, distance)
+		var filter uint16
+		for position := chain.getNewest(t.summaries.head); position >= t.summaries.tail; {
+			stored := t.summaries.readFrame(position)
+			body := r.readFragmentBody(stored)
+			distance, _ := binary.Uvarint(body[fragmentUvarintOffset:])
+			id := model.TraceID(body)
+			actual := id.Fingerprint()
+			if actual == fingerprint && stored.watch != watchRetired && !visit(id, position) {
+				return
+			}
+			filter |= getFilterBits(actual)
+			position = followLink(position, distance)
+		}
+		chain.setFilter(filter)
 	}
-	chain.setFilter(filter)
+}
+
+// listLowerFragments returns the positions of a trace's fragments in the tiers below t, newest first.
+func (r *Ring) listLowerFragments(t *tier, id model.TraceID) (positions []uint64) {
+	lowerTiers := r.activeTiers[slices.Index(r.activeTiers, t)+1:]
+	r.forEachFragmentIn(lowerTiers, id.Fingerprint(), func(candidate model.TraceID, position uint64) bool {
+		if candidate == id {
+			positions = append(positions, position)
+		}
+		return true
+	})
+	return positions
 }
 
 // findFragment returns the position of the trace's newest fragment, or zero.

@@ -65,16 +65,24 @@ func followLink[Distance uint32 | uint64](position uint64, distance Distance) ui
 // PrefetchBuckets starts to load what FilterFingerprints reads into the CPU cache.
 func (r *Ring) PrefetchBuckets(fingerprints []model.Fingerprint) {
 	prefetch.LoadBuckets(r.recent.index, fingerprints)
-	prefetch.LoadBuckets(r.fragments, fingerprints)
+	for _, t := range r.activeTiers {
+		prefetch.LoadBuckets(t.fragments, fingerprints)
+	}
 }
 
 // FilterFingerprints takes up to 64 fingerprints, and sets bit i of its result if the ring may have a trace with the one
 // at index i.
 func (r *Ring) FilterFingerprints(fingerprints []model.Fingerprint) (candidates uint64) {
-	recent, fragments := r.recent.index, r.fragments
+	candidates = r.recent.index.filterFingerprints(fingerprints)
+	for _, t := range r.activeTiers {
+		candidates |= t.fragments.filterFingerprints(fingerprints)
+	}
+	return candidates
+}
+
+func (buckets index) filterFingerprints(fingerprints []model.Fingerprint) (candidates uint64) {
 	for index, fingerprint := range fingerprints {
-		filter := getFilterBits(fingerprint)
-		absentBits := min(filter&^uint16(*recent.getBucket(fingerprint)), filter&^uint16(*fragments.getBucket(fingerprint)))
+		absentBits := getFilterBits(fingerprint) &^ uint16(*buckets.getBucket(fingerprint))
 		candidates |= (uint64(absentBits) - 1) >> 63 << (index & 63)
 	}
 	return candidates

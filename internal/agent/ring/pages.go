@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	pageBytes          = 64 << 10
-	firstPagedPosition = pageBytes
+	pageBytes = 64 << 10
 
 	// A frame is a 32-bit descriptor (body length<<2 | frameKind), the body's checksum, a Watch and the body.
 	frameHeaderBytes = 9
@@ -68,6 +67,8 @@ type frame struct {
 	kind         frameKind
 	watch        Watch
 }
+
+func (f frame) isVisibleFragment() bool { return f.kind == frameFragment && f.watch != watchRetired }
 
 func (f frame) getEnd() uint64 { return f.bodyPosition + uint64(f.bodyBytes) }
 

@@ -66,18 +66,26 @@ func (r *Ring) prefetchNewestRecords(fingerprints []model.Fingerprint) {
 }
 
 func (r *Ring) prefetchFragmentBucket(fingerprint model.Fingerprint) {
-	prefetch.LoadValue(r.fragments.getBucket(fingerprint))
+	r.loadFragmentBuckets(fingerprint)
 	r.prefetchMisses = append(r.prefetchMisses, fingerprint)
+}
+
+func (r *Ring) loadFragmentBuckets(fingerprint model.Fingerprint) {
+	for _, t := range r.activeTiers {
+		prefetch.LoadValue(t.fragments.getBucket(fingerprint))
+	}
 }
 
 // prefetchNewestFragments returns the start of each chain that may hold a trace of prefetchMisses.
 func (r *Ring) prefetchNewestFragments() []prefetchCursor {
 	r.prefetchCursors = r.prefetchCursors[:0]
-	for _, fingerprint := range r.prefetchMisses {
-		chain := r.fragments.getBucket(fingerprint)
-		if position := chain.getNewest(r.summaries.head); chain.mayContain(fingerprint) && position >= r.summaries.tail {
-			r.summaries.prefetchBytes(position, typicalFragmentBytes)
-			r.prefetchCursors = append(r.prefetchCursors, prefetchCursor{fingerprint, position})
+	for _, t := range r.activeTiers {
+		for _, fingerprint := range r.prefetchMisses {
+			chain := t.fragments.getBucket(fingerprint)
+			if position := chain.getNewest(t.summaries.head); chain.mayContain(fingerprint) && position >= t.summaries.tail {
+				t.summaries.prefetchBytes(position, typicalFragmentBytes)
+				r.prefetchCursors = append(r.prefetchCursors, prefetchCursor{fingerprint, position})
+			}
 		}
 	}
 	return r.prefetchCursors
@@ -88,18 +96,18 @@ func (r *Ring) prefetchNewestFragments() []prefetchCursor {
 func (r *Ring) prefetchOlderFragments(cursors []prefetchCursor) []prefetchCursor {
 	remaining := cursors[:0]
 	for _, cursor := range cursors {
-		found := r.readFragment(cursor.position)
+		t, found := r.getTier(cursor.position), r.readFragment(cursor.position)
 		if found.traceID.Fingerprint() == cursor.fingerprint {
-			if found.length > 0 && found.blockPosition >= r.spans.tail {
-				r.spans.prefetchBytes(found.blockPosition, frameHeaderBytes)
-				r.spans.prefetchBytes(found.blockPosition+frameHeaderBytes+uint64(found.offset), min(int(found.length), maxPayloadPrefetchBytes))
+			if found.length > 0 && found.blockPosition >= t.spans.tail {
+				t.spans.prefetchBytes(found.blockPosition, frameHeaderBytes)
+				t.spans.prefetchBytes(found.blockPosition+frameHeaderBytes+uint64(found.offset), min(int(found.length), maxPayloadPrefetchBytes))
 			}
 			if found.recordCount == found.summary.RecordCount {
 				continue
 			}
 		}
-		if cursor.position = followLink(cursor.position, found.nextInBucket); cursor.position >= r.summaries.tail {
-			r.summaries.prefetchBytes(cursor.position, typicalFragmentBytes)
+		if cursor.position = followLink(cursor.position, found.nextInBucket); cursor.position >= t.summaries.tail {
+			t.summaries.prefetchBytes(cursor.position, typicalFragmentBytes)
 			remaining = append(remaining, cursor)
 		}
 	}
@@ -112,7 +120,7 @@ func (r *Ring) prefetchOldestTraces() int {
 	traceCount := copy(positions[:], r.recent.getUncompactedTraces())
 	r.recent.prefetchRecords(positions[:traceCount], func(position uint64, record *recordHeader) uint64 {
 		if record.successor == 0 {
-			prefetch.LoadValue(r.fragments.getBucket(record.traceID.Fingerprint()))
+			r.loadFragmentBuckets(record.traceID.Fingerprint())
 			return 0
 		}
 		return position + uint64(record.successor)

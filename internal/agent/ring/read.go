@@ -226,16 +226,17 @@ func (reader *traceReader) setArrivalTimes(found *fragment, number uint32) {
 
 // readEntries returns the span entries of a fragment, or nil if none is requested or its block is unreadable.
 func (r *Ring) readEntries(f *fragment) []byte {
-	if f.length == 0 || f.summary.SpanCount <= r.reader.spanNumber || f.blockPosition < r.spans.tail {
+	if f.length == 0 || f.summary.SpanCount <= r.reader.spanNumber || !r.holdsBlock(f.blockPosition) {
 		return nil
 	}
-	reader, stored := &r.reader, r.spans.readFrame(f.blockPosition)
+	reader, spans := &r.reader, &r.getTier(f.blockPosition).spans
+	stored := spans.readFrame(f.blockPosition)
 	if stored.kind == frameRawBlock {
-		return r.spans.readBytes(stored.bodyPosition+uint64(f.offset), int(f.length), &reader.blockScratch)
+		return spans.readBytes(stored.bodyPosition+uint64(f.offset), int(f.length), &reader.blockScratch)
 	}
 	if reader.blockPosition != f.blockPosition {
 		reader.blockPosition = 0
-		decompressed, err := compression.Decode(reader.decompressed, r.spans.readBody(stored, &reader.blockScratch))
+		decompressed, err := compression.Decode(reader.decompressed, spans.readBody(stored, &reader.blockScratch))
 		if err != nil {
 			return nil
 		}
@@ -248,7 +249,7 @@ func (r *Ring) readEntries(f *fragment) []byte {
 // deliverSpan passes reader.span to the visitor, unless it was not requested or its source is evicted.
 func (r *Ring) deliverSpan(number uint32, sourcePosition uint64) {
 	reader := &r.reader
-	if number <= reader.spanNumber || sourcePosition < r.summaries.tail {
+	if number <= reader.spanNumber || !r.holdsFrame(sourcePosition) {
 		return
 	}
 	r.loadSource(sourcePosition)
@@ -261,7 +262,7 @@ func (r *Ring) deliverSpan(number uint32, sourcePosition uint64) {
 // loadSource gives reader.span the source at position, which is not evicted.
 func (r *Ring) loadSource(position uint64) {
 	if reader := &r.reader; reader.span.SourceID != position {
-		reader.span.Source, reader.span.IsPlugin = decodeSource(r.summaries.readBody(r.summaries.readFrame(position), &reader.sourceScratch))
+		reader.span.Source, reader.span.IsPlugin = decodeSource(r.readSource(position, &reader.sourceScratch))
 		reader.span.SourceID = position
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"iter"
 
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -12,22 +13,25 @@ import (
 // Recover verifies every record and rebuilds the derived state. It returns the traces in the recent log whose watch
 // state is WatchLate. After an error the Ring is unusable.
 //
-// isHandoff says that the earlier Ring was in use until a moment ago and stopped between two calls. The span log, the
-// summary log and its index are then adopted unread, so the time does not grow with the size of the ring.
-func (r *Ring) Recover(isHandoff bool) (lateTraces []model.TraceID, err error) {
+// isHandoff says that the earlier Ring was in use until a moment ago and stopped between two calls. The span logs, the
+// base tier's summary log and its index are then adopted unread. hasTiers is false if that Ring had no tierMemory, which
+// the caller then zeroes after ReserveTail.
+func (r *Ring) Recover(isHandoff, hasTiers bool) (lateTraces []model.TraceID, err error) {
+	for index := 1; index < tierCount && hasTiers; index++ {
+		if t := &r.tiers[index]; t.summaries.head != 0 {
+			r.activateTier(t)
+		}
+	}
 	usedPages := make([]bool, r.pool.getPageCount())
-	if err := cmp.Or(r.spans.claimPages(usedPages), r.summaries.claimPages(usedPages)); err != nil {
-		return nil, fmt.Errorf("recover page tables: %w", err)
+	for _, t := range r.activeTiers {
+		if err := r.recoverTier(t, usedPages, isHandoff); err != nil {
+			return nil, fmt.Errorf("recover tier %d: %w", t.getIndex(), err)
+		}
 	}
 	r.pool.collectFreePages(usedPages)
-	r.liveFragment = r.summaries.tail
-	if !isHandoff {
-		if err := cmp.Or(r.spans.verifyFrames(), r.summaries.verifyFrames()); err != nil {
-			return nil, fmt.Errorf("recover span and summary logs: %w", err)
-		}
-		if err := r.indexFragments(); err != nil {
-			return nil, fmt.Errorf("recover summary log: %w", err)
-		}
+	if hasTiers {
+		r.services.recoverEntries()
+		r.assignTiers(r.services.assignedAt)
 	}
 	if lateTraces, err = r.indexRecentLog(); err != nil {
 		return nil, fmt.Errorf("recover recent log: %w", err)
@@ -35,9 +39,27 @@ func (r *Ring) Recover(isHandoff bool) (lateTraces []model.TraceID, err error) {
 	return lateTraces, nil
 }
 
+func (r *Ring) recoverTier(t *tier, usedPages []bool, isHandoff bool) error {
+	if err := cmp.Or(t.spans.claimPages(t.start, usedPages), t.summaries.claimPages(t.start, usedPages)); err != nil {
+		return fmt.Errorf("recover page tables: %w", err)
+	}
+	t.liveFragment = t.summaries.tail
+	t.distancesRotatedAt = t.summaries.head
+	r.writtenBytes += t.spans.head + t.summaries.head - 2*t.start
+	if isHandoff && t == r.getBaseTier() {
+		return nil
+	}
+	if !isHandoff {
+		if err := cmp.Or(t.spans.verifyFrames(), t.summaries.verifyFrames()); err != nil {
+			return fmt.Errorf("recover span and summary logs: %w", err)
+		}
+	}
+	return r.indexFragments(t)
+}
+
 // claimPages checks the page table and marks the log's pages in usedPages.
-func (l *pagedLog) claimPages(usedPages []bool) error {
-	if l.tail < firstPagedPosition || l.head < l.tail || l.head-l.tail > uint64(len(l.pool.data)) {
+func (l *pagedLog) claimPages(start uint64, usedPages []bool) error {
+	if l.tail < start || l.head>>tierShift != start>>tierShift || l.head < l.tail || l.head-l.tail > uint64(len(l.pool.data)) {
 		return fmt.Errorf("tail=%d and head=%d are out of range", l.tail, l.head)
 	}
 	for position := l.tail - l.tail%pageBytes; position < l.head; position += pageBytes {
@@ -60,7 +82,7 @@ func (l *pagedLog) verifyFrames() error {
 		l.copyBytes(header[:], position)
 		stored := l.readFrame(position)
 		expected := computeFrameChecksum(position, binary.LittleEndian.Uint32(header[:]), l.readBody(stored, &scratch))
-		if stored.watch > WatchLate || binary.LittleEndian.Uint32(header[4:]) != expected {
+		if stored.watch > watchRetired || binary.LittleEndian.Uint32(header[4:]) != expected {
 			return fmt.Errorf("frame at position %d is corrupt", position)
 		}
 		position = stored.getEnd()
@@ -68,25 +90,28 @@ func (l *pagedLog) verifyFrames() error {
 	return nil
 }
 
-// iterateFragments yields all fragments and their positions, oldest first.
-func (r *Ring) iterateFragments(yield func(uint64, *fragment) bool) {
-	for position := r.summaries.tail; position < r.summaries.head; {
-		stored := r.summaries.readFrame(position)
-		if stored.kind == frameFragment && !yield(position, r.readFragment(position)) {
-			return
+// iterateFragments yields the fragments of a tier and their positions, oldest first.
+func (r *Ring) iterateFragments(t *tier) iter.Seq2[uint64, *fragment] {
+	return func(yield func(uint64, *fragment) bool) {
+		for position := t.summaries.tail; position < t.summaries.head; {
+			t.summaries.prefetchAhead(position)
+			stored := t.summaries.readFrame(position)
+			if stored.kind == frameFragment && !yield(position, r.readFragment(position)) {
+				return
+			}
+			position = stored.getEnd()
 		}
-		position = stored.getEnd()
 	}
 }
 
-func (r *Ring) indexFragments() error {
-	clear(r.fragments)
-	for position, found := range r.iterateFragments {
-		if found.blockPosition >= r.spans.head {
-			return fmt.Errorf("fragment at position %d refers to block %d past head=%d", position, found.blockPosition, r.spans.head)
+func (r *Ring) indexFragments(t *tier) error {
+	clear(t.fragments)
+	for position, found := range r.iterateFragments(t) {
+		if found.blockPosition < t.start || found.blockPosition >= t.spans.head {
+			return fmt.Errorf("fragment at position %d refers to block %d with head=%d", position, found.blockPosition, t.spans.head)
 		}
 		fingerprint := found.traceID.Fingerprint()
-		r.fragments.getBucket(fingerprint).setNewest(position, fingerprint)
+		t.fragments.getBucket(fingerprint).setNewest(position, fingerprint)
 		r.lastSummaryID = max(r.lastSummaryID, found.summary.ID)
 	}
 	return nil
@@ -103,7 +128,7 @@ func (r *Ring) DescribeInput() (kinds model.InputKind, lastArrivedAt summary.Tim
 		}
 		lastArrivedAt = max(lastArrivedAt, arrivedAt)
 	}
-	for _, found := range r.iterateFragments {
+	for _, found := range r.iterateFragments(r.getBaseTier()) {
 		addSummary(&found.summary, found.lastArrivedAt)
 	}
 	for record := range r.recent.iterateRecords {
@@ -121,11 +146,13 @@ func (l *recentLog) iterateRecords(yield func(*recordHeader) bool) {
 
 // IterateTraces yields each trace that the ring holds at least once.
 func (r *Ring) IterateTraces(yield func(model.TraceID) bool) {
-	for position := r.summaries.tail; position < r.summaries.head; {
-		r.summaries.prefetchAhead(position)
-		stored := r.summaries.readFrame(position)
-		if position = stored.getEnd(); stored.kind == frameFragment && !yield(model.TraceID(r.readFragmentBody(stored))) {
-			return
+	for _, t := range r.activeTiers {
+		for position := t.summaries.tail; position < t.summaries.head; {
+			t.summaries.prefetchAhead(position)
+			stored := t.summaries.readFrame(position)
+			if position = stored.getEnd(); stored.isVisibleFragment() && !yield(model.TraceID(r.readFragmentBody(stored))) {
+				return
+			}
 		}
 	}
 	r.recent.iterateRecords(func(record *recordHeader) bool { return yield(record.traceID) })

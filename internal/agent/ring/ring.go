@@ -11,6 +11,9 @@
 // Those share one pool of pages and are evicted oldest first, blocks before the fragments that refer to them. An evicted
 // fragment leaves an entry in a fingerprint.OverwrittenSet.
 //
+// Services that differ in volume use separate pairs of those logs, called tiers, so that a service with a high volume shortens its own
+// history first.
+//
 // Invariants: in each log, tail <= head, and the bytes between them are whole records with correct checksums. A
 // record is published by committing the head, and after that only its watch state and derived fields change. The two
 // hash indexes and the links between recent records are derived, and Recover rebuilds them. A crash during compaction
@@ -21,7 +24,7 @@ package ring
 
 import (
 	"encoding/binary"
-	"math/bits"
+	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/agent/fingerprint"
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
@@ -55,6 +58,8 @@ const (
 	WatchStored
 	// WatchLate says that a record has arrived since the last final release.
 	WatchLate
+	// watchRetired makes a fragment count as evicted. See retireFragments.
+	watchRetired
 )
 
 // LateRecord is the result of adding a record.
@@ -71,77 +76,69 @@ type bounds struct{ tail, head uint64 }
 
 // header is the state of a Ring that is not in a log.
 type header struct {
-	recent, spans, summaries bounds
-	// evictedAt is the summary.Time of the newest record whose fragment was evicted.
-	evictedAt uint64
-	// sourceDistances bounds the distance from a fragment that has spans back to their sources. Earlier releases leave it zero.
-	sourceDistances struct{ current, previous uint32 }
+	recent bounds
+	base   tierHeader
 }
 
 // Ring is the span buffer.
 type Ring struct {
-	header    *header
-	recent    recentLog
-	pool      pagePool
-	spans     pagedLog
-	summaries pagedLog
-	fragments index // Over the summary log.
-	sources   sourceTable
-	compactor compactor
-	encoder   spanEncoder
-	demand    demandState
-	reader    traceReader
+	header      *header
+	compression Compression
+	recent      recentLog
+	pool        pagePool
+	tiers       [tierCount]tier
+	activeTiers []*tier // Those with an index, from the highest to the base tier.
+	services    serviceTable
+	lastSource  internedSource
+	compactor   compactor
+	encoder     spanEncoder
+	demand      demandState
+	reader      traceReader
 	// overwritten receives each fragment before it is evicted. It is nil until ReserveTail.
 	overwritten *fingerprint.OverwrittenSet
 
-	// liveFragment is the position in the summary log below which no fragment has spans left.
-	liveFragment uint64
-	// spansEvictedAt is the latest arrival time among the fragments below liveFragment.
-	spansEvictedAt     summary.Time
-	distancesRotatedAt uint64         // The head of the summary log when header.sourceDistances.current began.
-	sourceUseTimes     []summary.Time // Parallel to the page table of the summary log.
-	lastSummaryID      summary.Time
-	storedSummary      summary.Summary // The target of LateRecord.Stored.
-	fragment           fragment        // The result of readFragment.
-	fragmentScratch    []byte
+	writtenBytes    uint64
+	sourceUseTimes  []summary.Time // Parallel to the page table of the base tier's summary log.
+	lastSummaryID   summary.Time
+	storedSummary   summary.Summary // The target of LateRecord.Stored.
+	fragment        fragment        // The result of readFragment.
+	fragmentScratch []byte
 
-	evictionLookahead uint64 // The position in the summary log that prefetchNextEvictions has reached.
 	prefetchPositions []uint64
 	prefetchMisses    []model.Fingerprint
 	prefetchCursors   []prefetchCursor
 }
 
-// New divides memory, which must hold at least 4 MiB, among the parts of a Ring. The caller must then call Initialize
-// if memory is zeroed, or Recover if an earlier Ring used it, and then ReserveTail.
-func New(memory []byte, compression Compression) *Ring {
+// New divides memory, which must hold at least 4 MiB, among the parts of a Ring. tierMemory has GetTierBytes, and may lie in the part
+// that ReserveTail takes. The caller must then call Initialize if both are zeroed, or Recover if an earlier Ring used them, and then ReserveTail.
+func New(memory, tierMemory []byte, compression Compression) *Ring {
 	recentBytes := min(max(len(memory)/5, minRecentBytes), maxRecentBytes) &^ (mapped.Alignment - 1)
-	r := &Ring{header: &mapped.Cut[header](&memory, 1)[0]}
+	r := &Ring{header: &mapped.Cut[header](&memory, 1)[0], compression: compression}
 	r.recent = recentLog{
 		bounds: &r.header.recent,
 		index:  mapped.Cut[bucket](&memory, recentBytes/recentBytesPerBucket),
 	}
 	r.recent.data = memory[:recentBytes]
 	memory = memory[recentBytes:]
-	r.fragments = mapped.Cut[bucket](&memory, (len(memory)+2*min(len(memory), denseIndexBytes))/poolBytesPerBucket)
-	pageTableLength := 1 << bits.Len(uint(len(memory)/pageBytes))
-	r.spans = pagedLog{bounds: &r.header.spans, pool: &r.pool, pages: mapped.Cut[uint32](&memory, pageTableLength)}
-	r.summaries = pagedLog{bounds: &r.header.summaries, pool: &r.pool, pages: mapped.Cut[uint32](&memory, pageTableLength)}
+	r.getBaseTier().fragments = mapped.Cut[bucket](&memory, (len(memory)+2*min(len(memory), denseIndexBytes))/poolBytesPerBucket)
+	pageTableLength := getPageTableLength(len(memory))
+	r.assembleTier(0, &r.header.base, &memory, pageTableLength)
+	for index := 1; index < tierCount; index++ {
+		r.assembleTier(index, &mapped.Cut[tierHeader](&tierMemory, 1)[0], &tierMemory, pageTableLength)
+	}
+	r.services.entries = mapped.Cut[serviceEntry](&tierMemory, min(len(tierMemory)/serviceEntryBytes, maxServiceCount))
+	r.listActiveTiers()
 	r.pool.data, r.sourceUseTimes = memory, make([]summary.Time, pageTableLength)
-	r.distancesRotatedAt = r.summaries.head
-	r.compactor.compressor.mode = compression
 	return r
 }
 
 // Initialize makes zeroed memory an empty ring.
 func (r *Ring) Initialize() {
 	recentStart := uint64(len(r.recent.data))
-	*r.header = header{
-		recent:    bounds{recentStart, recentStart},
-		spans:     bounds{firstPagedPosition, firstPagedPosition},
-		summaries: bounds{firstPagedPosition, firstPagedPosition},
-	}
+	r.header.recent = bounds{recentStart, recentStart}
+	r.recent.lapStart = recentStart
+	r.getBaseTier().initializeLogs()
 	r.pool.collectFreePages(make([]bool, r.pool.getPageCount()))
-	r.liveFragment, r.recent.lapStart = firstPagedPosition, recentStart
 }
 
 // CanHold reports whether a span fits in the recent log. It may be called concurrently with any method.
@@ -164,6 +161,7 @@ func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, 
 	payload := r.reserveRecord(sourcePositionBytes + len(span))
 	sourcePosition := r.internSource(source, input == model.InputPlugin) // After the compaction, which could evict it.
 	*r.getSourceUseTime(sourcePosition) = now
+	r.countSpan(now, source, sourcePosition, len(span))
 	binary.LittleEndian.PutUint64(payload, uint64(layout)<<sourcePositionBits|sourcePosition)
 	copy(payload[sourcePositionBytes:], span)
 	return r.commitRecord(now, id, kind, len(payload))
@@ -196,7 +194,7 @@ func (r *Ring) MarkStored(now summary.Time, id model.TraceID) {
 		}
 	}
 	if fragmentPosition := r.findFragment(id, fingerprint); fragmentPosition != 0 {
-		r.summaries.setWatch(fragmentPosition, WatchStored)
+		r.getTier(fragmentPosition).summaries.setWatch(fragmentPosition, WatchStored)
 	} else if position == 0 {
 		r.commitRecord(now, id, kindWatch, len(r.reserveRecord(0)))
 	}
@@ -220,7 +218,7 @@ func (r *Ring) UnmarkPinned(id model.TraceID) (hasDiscardedSpans bool) {
 	}
 	r.forEachFragment(id.Fingerprint(), func(candidate model.TraceID, position uint64) bool {
 		found := r.readFragment(position)
-		hasDiscardedSpans = candidate == id && found.spanCount > 0 && found.length == 0 && found.blockPosition >= r.spans.tail
+		hasDiscardedSpans = candidate == id && found.spanCount > 0 && found.length == 0 && r.holdsBlock(found.blockPosition)
 		return !hasDiscardedSpans
 	})
 	return hasDiscardedSpans
@@ -235,7 +233,7 @@ func (r *Ring) reserveRecord(maxPayloadBytes int) []byte {
 		r.recent.appendPadding()
 		offset = 0
 	}
-	r.compactUntil(min(capacity-size, r.compactor.compressor.mode.getMaxRecentBytes()))
+	r.compactUntil(min(capacity-size, r.compression.getMaxRecentBytes()))
 	if ahead := offset + max(size, writeAheadBytes); ahead+writeAheadBytes <= capacity {
 		prefetch.LoadSlice(r.recent.data[ahead : offset+size+writeAheadBytes])
 	}
@@ -287,29 +285,55 @@ func (r *Ring) readState(id model.TraceID, fingerprint model.Fingerprint, newest
 // ExpectSpans, whose span may have been dropped.
 func (r *Ring) ReleaseScratch() {
 	r.demand.expectedBytes = 0
-	r.reader, r.sources = traceReader{}, sourceTable{positions: r.sources.positions, appendedBytes: r.sources.appendedBytes}
+	r.reader = traceReader{}
+	r.lastSource = internedSource{}
+	for index := range r.tiers {
+		sources := &r.tiers[index].sources
+		*sources = sourceTable{positions: sources.positions, appendedBytes: sources.appendedBytes}
+	}
 }
 
 // GetWrittenBytes returns a counter of the bytes appended to the span and summary logs.
-func (r *Ring) GetWrittenBytes() uint64 { return r.spans.head + r.summaries.head }
+func (r *Ring) GetWrittenBytes() uint64 { return r.writtenBytes }
 
 // GetPoolBytes returns the capacity that the span and summary logs share.
 func (r *Ring) GetPoolBytes() uint64 { return uint64(len(r.pool.data)) }
 
 // GetEvictionTime returns the arrival time of the newest record whose summary was evicted, or zero.
-func (r *Ring) GetEvictionTime() summary.Time { return summary.Time(r.header.evictedAt) }
+func (r *Ring) GetEvictionTime() summary.Time { return summary.Time(r.header.base.evictedAt) }
 
 // HasWrapped reports whether spans have been evicted.
-func (r *Ring) HasWrapped() bool { return max(r.spans.tail, r.summaries.tail) > firstPagedPosition }
+func (r *Ring) HasWrapped() bool {
+	return r.GetEvictionTime() != 0 || slices.ContainsFunc(r.activeTiers, func(t *tier) bool { return max(t.spans.tail, t.summaries.tail) > t.start })
+}
 
-// GetHistoryStart returns the arrival time after which all spans are still held, or zero for an empty ring. A span is
+// GetHistoryStart returns the arrival time after which the spans of all services are still held, or zero for an empty ring. A span is
 // evicted with the older ones of its fragment, so the ring may also hold some earlier spans.
 func (r *Ring) GetHistoryStart() summary.Time {
-	if r.skipEvictedFragments(); r.liveFragment < r.summaries.head {
-		return max(r.readFragment(r.liveFragment).firstArrivedAt, r.spansEvictedAt)
+	start := r.getOldestArrivalTime()
+	for index := 0; index < tierCount && start != 0; index++ {
+		start = max(start, r.tiers[index].spansEvictedAt)
+	}
+	return start
+}
+
+// HasRecordsFrom reports whether the ring may have spans that arrived by this time.
+func (r *Ring) HasRecordsFrom(arrivedBy summary.Time) bool {
+	oldest := r.getOldestArrivalTime()
+	return oldest != 0 && oldest <= arrivedBy
+}
+
+// getOldestArrivalTime returns the start of the oldest fragment or recent trace that has its spans, or zero.
+func (r *Ring) getOldestArrivalTime() summary.Time {
+	oldest := never
+	for _, t := range r.activeTiers {
+		oldest = min(oldest, r.getTailTime(t))
+	}
+	if oldest != never {
+		return oldest
 	}
 	if uncompacted := r.recent.getUncompactedTraces(); len(uncompacted) > 0 {
-		return max(r.recent.getRecord(uncompacted[0]).arrivedAt, r.spansEvictedAt)
+		return r.recent.getRecord(uncompacted[0]).arrivedAt
 	}
 	return 0
 }

@@ -18,18 +18,22 @@ const (
 	maxSourceDistanceShare = 4
 )
 
-// sourceTable remembers where in the summary log the recently used sources are.
+// sourceTable remembers where in a tier's summary log the recently used sources are.
 type sourceTable struct {
 	positions     map[uint64]sourceLocation // By hash of the content.
 	appendedBytes uint64                    // Of all sources.
-	lastPosition  uint64
-	last          otlp.Source // It aliases encoded.
-	isLastPlugin  bool
-	encoded       []byte
 	scratch       []byte
 
 	renewedFrom, renewedTo uint64 // The last argument and result of renewSource.
 	renewed                []byte
+}
+
+// internedSource is the last argument and result of internSource.
+type internedSource struct {
+	otlp.Source // It aliases encoded.
+	isPlugin    bool
+	encoded     []byte
+	position    uint64
 }
 
 type sourceLocation struct {
@@ -43,60 +47,67 @@ func decodeSource(body []byte) (source otlp.Source, isPlugin bool) {
 	return otlp.Source{Resource: reader.ReadBytes(), Scope: reader.ReadBytes()}, reader.HasMore() && reader.ReadBool()
 }
 
-// internSource returns the position of a recent frame that holds source.
-func (r *Ring) internSource(source *otlp.Source, isPlugin bool) uint64 {
-	table := &r.sources
-	if r.isSourceRecent(table.lastPosition, len(table.encoded)) && isPlugin == table.isLastPlugin &&
-		bytes.Equal(source.Scope, table.last.Scope) && bytes.Equal(source.Resource, table.last.Resource) {
-		return table.lastPosition
-	}
-	table.encoded = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(table.encoded[:0], source.Resource), source.Scope), isPlugin)
-	table.lastPosition = r.findOrAppendSource(table.encoded)
-	table.last, table.isLastPlugin = decodeSource(table.encoded)
-	return table.lastPosition
+// readSource returns the body of the source at position, which is not evicted.
+func (r *Ring) readSource(position uint64, scratch *[]byte) []byte {
+	summaries := &r.getTier(position).summaries
+	return summaries.readBody(summaries.readFrame(position), scratch)
 }
 
-// renewSource returns the position of a recent frame with the source at position, unless that is evicted or the free pages are
-// too few. Compaction calls it, because the fragments of the whole recent log may lie between a span's source and its own fragment.
-func (r *Ring) renewSource(position uint64) uint64 {
-	table := &r.sources
-	if r.isSourceRecent(position, 0) || position < r.summaries.tail {
+// internSource returns the position of a recent frame in the base tier that holds source.
+func (r *Ring) internSource(source *otlp.Source, isPlugin bool) uint64 {
+	last, base := &r.lastSource, r.getBaseTier()
+	if r.isSourceRecent(base, last.position, len(last.encoded)) && isPlugin == last.isPlugin &&
+		bytes.Equal(source.Scope, last.Scope) && bytes.Equal(source.Resource, last.Resource) {
+		return last.position
+	}
+	last.encoded = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(last.encoded[:0], source.Resource), source.Scope), isPlugin)
+	last.position = r.findOrAppendSource(base, last.encoded)
+	last.Source, last.isPlugin = decodeSource(last.encoded)
+	return last.position
+}
+
+// renewSource returns the position of a recent frame in t with the base tier's source at position, unless that is evicted or it is in t
+// and the free pages are too few. Compaction calls it, because the fragments of the whole recent log may lie between a span's source and
+// its own fragment.
+func (r *Ring) renewSource(t *tier, position uint64) uint64 {
+	table, base := &t.sources, r.getBaseTier()
+	if r.isSourceRecent(t, position, 0) || position < base.summaries.tail {
 		return position
 	}
-	stored := r.summaries.readFrame(position)
-	if position != table.renewedFrom || !r.isSourceRecent(table.renewedTo, stored.bodyBytes) {
-		if !r.hasSpareCapacity(stored.bodyBytes) {
-			r.recordSourceDistance(position)
+	sourceBytes := base.summaries.readFrame(position).bodyBytes
+	if position != table.renewedFrom || !r.isSourceRecent(t, table.renewedTo, sourceBytes) {
+		if t == base && !r.hasSpareCapacity(sourceBytes) {
+			t.recordSourceDistance(position)
 			return position
 		}
-		table.renewed = append(table.renewed[:0], r.summaries.readBody(stored, &table.scratch)...)
-		table.renewedFrom, table.renewedTo = position, r.findOrAppendSource(table.renewed)
+		table.renewed = append(table.renewed[:0], r.readSource(position, &table.scratch)...)
+		table.renewedFrom, table.renewedTo = position, r.findOrAppendSource(t, table.renewed)
 	}
 	return table.renewedTo
 }
 
-func (r *Ring) findOrAppendSource(encoded []byte) uint64 {
-	table, hash := &r.sources, xxhash.Sum64(encoded)
+func (r *Ring) findOrAppendSource(t *tier, encoded []byte) uint64 {
+	table, hash := &t.sources, xxhash.Sum64(encoded)
 	location := table.positions[hash]
-	if !r.canReuseSource(location) || !bytes.Equal(r.summaries.readBody(r.summaries.readFrame(location.position), &table.scratch), encoded) {
+	if !r.canReuseSource(t, location) || !bytes.Equal(r.readSource(location.position, &table.scratch), encoded) {
 		if table.positions == nil || len(table.positions) >= maxInternedSourceCount {
 			table.positions = map[uint64]sourceLocation{}
 		}
-		location = sourceLocation{r.appendFrame(&r.summaries, frameSource, WatchNone, encoded), table.appendedBytes}
+		location = sourceLocation{r.appendFrame(&t.summaries, frameSource, WatchNone, encoded), table.appendedBytes}
 		table.positions[hash] = location
 		table.appendedBytes += uint64(frameHeaderBytes + len(encoded))
 	}
-	r.recordSourceDistance(location.position)
+	t.recordSourceDistance(location.position)
 	return location.position
 }
 
-func (r *Ring) canReuseSource(location sourceLocation) bool {
-	distance, sourceBytes := r.summaries.head-location.position, r.sources.appendedBytes-location.appendedBytes
-	return location.position >= r.summaries.tail && distance <= r.GetPoolBytes()/maxSourceDistanceShare &&
+func (r *Ring) canReuseSource(t *tier, location sourceLocation) bool {
+	distance, sourceBytes := t.summaries.head-location.position, t.sources.appendedBytes-location.appendedBytes
+	return location.position >= t.summaries.tail && distance <= r.GetPoolBytes()/maxSourceDistanceShare &&
 		distance-sourceBytes <= max(r.GetPoolBytes()/sourceRenewalShare, sourceBytes)
 }
 
 // isSourceRecent is a shortcut for the sources that canReuseSource accepts by their position alone.
-func (r *Ring) isSourceRecent(position uint64, sourceBytes int) bool {
-	return position >= r.summaries.tail && r.summaries.head-position <= r.GetPoolBytes()/sourceRenewalShare+uint64(sourceBytes)
+func (r *Ring) isSourceRecent(t *tier, position uint64, sourceBytes int) bool {
+	return position >= t.summaries.tail && t.summaries.head-position <= r.GetPoolBytes()/sourceRenewalShare+uint64(sourceBytes)
 }

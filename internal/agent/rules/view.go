@@ -2,7 +2,6 @@ package rules
 
 import (
 	"strconv"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -11,7 +10,6 @@ import (
 )
 
 const (
-	maxServiceNameBytes = 255
 	// maxKeptValueCount bounds the memory that one span with a long array leaves behind.
 	maxKeptValueCount = 1024
 )
@@ -39,10 +37,8 @@ func NewSource(source *otlp.Source) *Source {
 	return &Source{Source: source, serviceName: string(name), serviceHash: xxh3.Hash(name)}
 }
 
-// GetService returns the service name as triggers and the host registry carry it: at most 255 bytes of UTF-8.
-func (source *Source) GetService() string {
-	return strings.ToValidUTF8(source.serviceName[:min(len(source.serviceName), maxServiceNameBytes)], "?")
-}
+// GetService returns the service name in the form of otlp.FormatServiceName.
+func (source *Source) GetService() string { return otlp.FormatServiceName(source.serviceName) }
 
 // spanView is the span under evaluation. It reads the attributes at most once, however many rules need them.
 type spanView struct {

@@ -110,6 +110,7 @@ interface CoordinatorStatus {
   started_at?: string;
 }
 interface ShardStatus { shard: number; leader: string; term: number; replicas: string[]; pending_count: number; deferred_count: number; load: number; storage_full: boolean }
+interface ServiceUsage { name: string; bytes_per_s: number; history_s: number }
 interface AgentStatus {
   host: string;
   services: string[];
@@ -124,6 +125,7 @@ interface AgentStatus {
   version: string;
   settings_revision: number;
   rule_drops: Record<string, number | string>;
+  heaviest_services?: ServiceUsage[];
   last_heard_at?: string;
 }
 interface TriggerCounts { name: string; accepted: number; refused: number; limited: number; accepted_per_s: number; refused_per_s: number }

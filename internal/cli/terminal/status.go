@@ -38,6 +38,7 @@ func PrintStatus(output io.Writer, status model.ClusterStatus) error {
 	for _, host := range status.Hosts {
 		addHostRow(table, host)
 	}
+	addServiceUsages(table, status.Hosts)
 	addRuleDrops(table, status.Hosts)
 	if len(status.Triggers) > 0 {
 		table.AddSection("TRIGGER", "ACCEPTED", "REFUSED", "LIMITED", "ACCEPTED/S", "REFUSED/S")
@@ -63,6 +64,21 @@ func describeTotals(coordinators []model.CoordinatorStatus) string {
 		}
 	}
 	return "The totals may lack triggers before " + lastStart.Local().Format(timeLayout) + ", when a coordinator last started."
+}
+
+// addServiceUsages lists the heaviest services of the hosts on which several services share a full buffer.
+func addServiceUsages(table Table, hosts []model.AgentStatus) {
+	hosts = slices.DeleteFunc(slices.Clone(hosts), func(host model.AgentStatus) bool {
+		return !host.Connected || !host.Wrapped || len(host.HeaviestServices) < 2
+	})
+	if len(hosts) > 0 {
+		table.AddSection("SHARED HOST", "SERVICE", "SPANS", "HISTORY")
+	}
+	for _, host := range hosts {
+		for _, usage := range host.HeaviestServices {
+			table.AddRow(host.Host, truncateText(usage.Name, maxNameCharacters), humanize.Bytes(usage.BytesPerSecond)+"/s", fmt.Sprintf("%.0fs", usage.HistorySeconds))
+		}
+	}
 }
 
 func addRuleDrops(table Table, hosts []model.AgentStatus) {

@@ -13,11 +13,17 @@ import (
 // AppendHeartbeat appends a TypeHeartbeat message.
 func AppendHeartbeat(dst []byte, status *model.HostStatus) []byte {
 	drops := &status.RuleDrops
+	var services []*wirepb.ServiceUsage
+	for _, usage := range status.HeaviestServices {
+		services = append(services, &wirepb.ServiceUsage{
+			Name: toUTF8(usage.Name), BytesPerSecond: usage.BytesPerSecond, HistorySeconds: usage.HistorySeconds, SpanBytes: usage.SpanBytes,
+		})
+	}
 	return appendProtobuf(dst, TypeHeartbeat, &wirepb.Heartbeat{
 		SpanHistory: encodeAge(status.SpanHistory), HasWrapped: status.Wrapped, HasSettingsError: status.HasSettingsError,
 		PinCount: status.PinCount, PinnedBytes: status.PinnedBytes, PinCapacityBytes: status.PinCapacityBytes, PinPressure: status.PinPressure,
 		MutedCount: drops.Muted, LimitedCount: drops.Limited, RateLimitedCount: drops.RateLimited, ExpiredCount: drops.Expired,
-		QueueFullCount: drops.QueueFull, RecentRule: toUTF8(drops.RecentRule),
+		QueueFullCount: drops.QueueFull, RecentRule: toUTF8(drops.RecentRule), HeaviestServices: services,
 	})
 }
 
@@ -38,6 +44,14 @@ func DecodeHeartbeat(body []byte, status *model.HostStatus) error {
 			Muted: message.MutedCount, Limited: message.LimitedCount, RateLimited: message.RateLimitedCount, Expired: message.ExpiredCount,
 			QueueFull: message.QueueFullCount, RecentRule: message.RecentRule,
 		},
+	}
+	for _, usage := range message.HeaviestServices[:min(len(message.HeaviestServices), model.MaxHeaviestServiceCount)] {
+		if math.IsNaN(usage.HistorySeconds) || math.IsInf(usage.HistorySeconds, 0) {
+			return errors.New("history_seconds of a service is not a finite number")
+		}
+		status.HeaviestServices = append(status.HeaviestServices, model.ServiceUsage{
+			Name: usage.Name, BytesPerSecond: usage.BytesPerSecond, HistorySeconds: usage.HistorySeconds, SpanBytes: usage.SpanBytes,
+		})
 	}
 	return nil
 }

@@ -1,7 +1,9 @@
 // The state of the cluster and its causes. Each table lists first what needs attention. The page refreshes by itself.
 
 import { callAPI, repeatRefresh } from './api.js';
-import { createCoordinatorTable, createHostTable, createShardTable, createTriggerTable, createUnresolvedTable } from './cluster-tables.js';
+import {
+  createCoordinatorTable, createHostTable, createServiceTable, createShardTable, createTriggerTable, createUnresolvedTable, listServiceUsages,
+} from './cluster-tables.js';
 import { createFigures, createNotice, createPauseCheck, createProblemList } from './components.js';
 import { createElement, updateChildren } from './dom.js';
 import { formatCount, formatDuration, formatList, formatTime, formatTimeOfDay } from './format.js';
@@ -113,8 +115,9 @@ export async function showClusterPage(container) {
   document.title = 'Cluster · Retrace';
   const overview = createElement('div.stack');
   const [triggers, unresolved, hosts, coordinators, shards] = [createTriggerTable(), createUnresolvedTable(), createHostTable(), createCoordinatorTable(), createShardTable()];
+  const services = createServiceTable();
   const content = createElement('div.stack', {},
-    overview, createElement('div.columns', {}, triggers.element, unresolved.element), hosts.element, coordinators.element, shards.element);
+    overview, createElement('div.columns', {}, triggers.element, unresolved.element), hosts.element, services.element, coordinators.element, shards.element);
   // A focused link needs no pause, because the focus follows its row.
   const findHoveredLink = () => content.querySelector('a:hover');
   const isPaused = createPauseCheck(content, findHoveredLink, 'Updates are paused while the pointer is on a link');
@@ -135,6 +138,7 @@ export async function showClusterPage(container) {
       b.accepted_per_s + b.refused_per_s - a.accepted_per_s - a.refused_per_s || b.accepted + b.refused - a.accepted - a.refused),
     { footnote: describeCountLimit(status.coordinators, Infinity) });
     hosts.setRows(sortHostsByRisk(status.hosts));
+    services.setRows(listServiceUsages(status.hosts));
     coordinators.setRows(status.coordinators.toSorted((a, b) => Number(a.ready) - Number(b.ready) || compareKeys(a.name, b.name)));
     shards.setRows(listShardRows(status));
   };

@@ -94,6 +94,27 @@ export function createHostTable() {
   return new TableCard({ title: 'Hosts', columns, pageSize: 25, emptyText: 'No agent has connected yet.', getFilterText: (host) => `${host.host} ${host.services} ${host.version}` });
 }
 
+/** Returns one row for each of the heaviest services of each connected host, by descending rate. @param {AgentStatus[]} hosts */
+export function listServiceUsages(hosts) {
+  const rows = hosts.flatMap(({ host, connected, heaviest_services: usages }) => (connected && usages ? usages.map((usage) => ({ ...usage, host })) : []));
+  return rows.sort((a, b) => b.bytes_per_s - a.bytes_per_s);
+}
+
+/** @returns {TableCard<ServiceUsage & { host: string }>} */
+export function createServiceTable() {
+  /** @type {Column<ServiceUsage & { host: string }>[]} */
+  const columns = [
+    { title: 'Service', isFreeText: true, getSortKey: ({ name }) => name, render: ({ name }) => name },
+    createTextColumn('Host', (usage) => usage.host),
+    createNumberColumn('Spans', (usage) => usage.bytes_per_s, (rate) => `${formatCount(rate / 1e3)} KB/s`),
+    createNumberColumn('History', (usage) => usage.history_s, (seconds) => formatDuration(1000 * seconds)),
+  ];
+  const getText = (/** @type {ServiceUsage & { host: string }} */ { name, host }) => `${name} ${host}`;
+  return new TableCard({
+    title: 'Heaviest services by host', columns, pageSize: 10, emptyText: 'No host has had a span in the last 10 minutes.', getFilterText: getText, getKey: getText,
+  });
+}
+
 /** @param {AgentStatus} host */
 function describeHost(host) {
   if (host.connected) return createBadge('connected', 'ok');

@@ -548,12 +548,13 @@ type Heartbeat struct {
 	PinPressure      float64                `protobuf:"fixed64,6,opt,name=pin_pressure,json=pinPressure,proto3" json:"pin_pressure,omitempty"`
 	HasSettingsError bool                   `protobuf:"varint,7,opt,name=has_settings_error,json=hasSettingsError,proto3" json:"has_settings_error,omitempty"`
 	// The counts of rule triggers that were dropped.
-	MutedCount       uint64 `protobuf:"varint,8,opt,name=muted_count,json=mutedCount,proto3" json:"muted_count,omitempty"`
-	LimitedCount     uint64 `protobuf:"varint,9,opt,name=limited_count,json=limitedCount,proto3" json:"limited_count,omitempty"`
-	RateLimitedCount uint64 `protobuf:"varint,10,opt,name=rate_limited_count,json=rateLimitedCount,proto3" json:"rate_limited_count,omitempty"`
-	ExpiredCount     uint64 `protobuf:"varint,11,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
-	QueueFullCount   uint64 `protobuf:"varint,12,opt,name=queue_full_count,json=queueFullCount,proto3" json:"queue_full_count,omitempty"`
-	RecentRule       string `protobuf:"bytes,13,opt,name=recent_rule,json=recentRule,proto3" json:"recent_rule,omitempty"`
+	MutedCount       uint64          `protobuf:"varint,8,opt,name=muted_count,json=mutedCount,proto3" json:"muted_count,omitempty"`
+	LimitedCount     uint64          `protobuf:"varint,9,opt,name=limited_count,json=limitedCount,proto3" json:"limited_count,omitempty"`
+	RateLimitedCount uint64          `protobuf:"varint,10,opt,name=rate_limited_count,json=rateLimitedCount,proto3" json:"rate_limited_count,omitempty"`
+	ExpiredCount     uint64          `protobuf:"varint,11,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	QueueFullCount   uint64          `protobuf:"varint,12,opt,name=queue_full_count,json=queueFullCount,proto3" json:"queue_full_count,omitempty"`
+	RecentRule       string          `protobuf:"bytes,13,opt,name=recent_rule,json=recentRule,proto3" json:"recent_rule,omitempty"`
+	HeaviestServices []*ServiceUsage `protobuf:"bytes,20,rep,name=heaviest_services,json=heaviestServices,proto3" json:"heaviest_services,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -679,6 +680,81 @@ func (x *Heartbeat) GetRecentRule() string {
 	return ""
 }
 
+func (x *Heartbeat) GetHeaviestServices() []*ServiceUsage {
+	if x != nil {
+		return x.HeaviestServices
+	}
+	return nil
+}
+
+type ServiceUsage struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	BytesPerSecond uint64                 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	HistorySeconds float64                `protobuf:"fixed64,3,opt,name=history_seconds,json=historySeconds,proto3" json:"history_seconds,omitempty"`
+	SpanBytes      uint64                 `protobuf:"varint,4,opt,name=span_bytes,json=spanBytes,proto3" json:"span_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ServiceUsage) Reset() {
+	*x = ServiceUsage{}
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceUsage) ProtoMessage() {}
+
+func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
+func (*ServiceUsage) Descriptor() ([]byte, []int) {
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ServiceUsage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServiceUsage) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *ServiceUsage) GetHistorySeconds() float64 {
+	if x != nil {
+		return x.HistorySeconds
+	}
+	return 0
+}
+
+func (x *ServiceUsage) GetSpanBytes() uint64 {
+	if x != nil {
+		return x.SpanBytes
+	}
+	return 0
+}
+
 type Keepalive struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	HeartbeatCount uint64                 `protobuf:"varint,1,opt,name=heartbeat_count,json=heartbeatCount,proto3" json:"heartbeat_count,omitempty"`
@@ -688,7 +764,7 @@ type Keepalive struct {
 
 func (x *Keepalive) Reset() {
 	*x = Keepalive{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[7]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +776,7 @@ func (x *Keepalive) String() string {
 func (*Keepalive) ProtoMessage() {}
 
 func (x *Keepalive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[7]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +789,7 @@ func (x *Keepalive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepalive.ProtoReflect.Descriptor instead.
 func (*Keepalive) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Keepalive) GetHeartbeatCount() uint64 {
@@ -733,7 +809,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[8]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +821,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[8]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +834,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attach) GetSequence() uint64 {
@@ -784,7 +860,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[9]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +872,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[9]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +885,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Close) GetGeneration() uint64 {
@@ -828,7 +904,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[10]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +916,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[10]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +929,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settings) GetDocument() []byte {
@@ -872,7 +948,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[11]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +960,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[11]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +973,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Probe) GetDelayNanoseconds() int64 {
@@ -916,7 +992,7 @@ type BatchEnd struct {
 
 func (x *BatchEnd) Reset() {
 	*x = BatchEnd{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[12]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1004,7 @@ func (x *BatchEnd) String() string {
 func (*BatchEnd) ProtoMessage() {}
 
 func (x *BatchEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[12]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1017,7 @@ func (x *BatchEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchEnd.ProtoReflect.Descriptor instead.
 func (*BatchEnd) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BatchEnd) GetNumber() uint64 {
@@ -965,7 +1041,7 @@ type BatchAck struct {
 
 func (x *BatchAck) Reset() {
 	*x = BatchAck{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[13]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1053,7 @@ func (x *BatchAck) String() string {
 func (*BatchAck) ProtoMessage() {}
 
 func (x *BatchAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[13]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1066,7 @@ func (x *BatchAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchAck.ProtoReflect.Descriptor instead.
 func (*BatchAck) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchAck) GetNumber() uint64 {
@@ -1051,7 +1127,7 @@ type AckHeader struct {
 
 func (x *AckHeader) Reset() {
 	*x = AckHeader{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[14]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1139,7 @@ func (x *AckHeader) String() string {
 func (*AckHeader) ProtoMessage() {}
 
 func (x *AckHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[14]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1152,7 @@ func (x *AckHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckHeader.ProtoReflect.Descriptor instead.
 func (*AckHeader) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AckHeader) GetTerm() uint64 {
@@ -1139,7 +1215,7 @@ type GatewayAck struct {
 
 func (x *GatewayAck) Reset() {
 	*x = GatewayAck{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[15]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1227,7 @@ func (x *GatewayAck) String() string {
 func (*GatewayAck) ProtoMessage() {}
 
 func (x *GatewayAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[15]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1240,7 @@ func (x *GatewayAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayAck.ProtoReflect.Descriptor instead.
 func (*GatewayAck) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GatewayAck) GetHeader() *AckHeader {
@@ -1201,7 +1277,7 @@ type Straggler struct {
 
 func (x *Straggler) Reset() {
 	*x = Straggler{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[16]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1289,7 @@ func (x *Straggler) String() string {
 func (*Straggler) ProtoMessage() {}
 
 func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[16]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1302,7 @@ func (x *Straggler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
 func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Straggler) GetConnectionId() uint64 {
@@ -1282,7 +1358,7 @@ type FeedAck struct {
 
 func (x *FeedAck) Reset() {
 	*x = FeedAck{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[17]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1370,7 @@ func (x *FeedAck) String() string {
 func (*FeedAck) ProtoMessage() {}
 
 func (x *FeedAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[17]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1383,7 @@ func (x *FeedAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedAck.ProtoReflect.Descriptor instead.
 func (*FeedAck) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedAck) GetHeader() *AckHeader {
@@ -1384,7 +1460,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[18]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1472,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[18]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1485,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Refusal) GetName() string {
@@ -1444,7 +1520,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[19]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1532,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[19]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1545,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Coverage) GetExportWait() uint64 {
@@ -1506,7 +1582,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[20]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1594,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[20]
+	mi := &file_internal_network_wire_wirepb_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1607,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_network_wire_wirepb_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Loss) GetStartAge() uint64 {
@@ -1623,7 +1699,7 @@ const file_internal_network_wire_wirepb_wire_proto_rawDesc = "" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf2\x03\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xbb\x04\n" +
 	"\tHeartbeat\x12!\n" +
 	"\fspan_history\x18\x01 \x01(\x04R\vspanHistory\x12\x1f\n" +
 	"\vhas_wrapped\x18\x02 \x01(\bR\n" +
@@ -1641,7 +1717,14 @@ const file_internal_network_wire_wirepb_wire_proto_rawDesc = "" +
 	"\rexpired_count\x18\v \x01(\x04R\fexpiredCount\x12(\n" +
 	"\x10queue_full_count\x18\f \x01(\x04R\x0equeueFullCount\x12\x1f\n" +
 	"\vrecent_rule\x18\r \x01(\tR\n" +
-	"recentRule\"4\n" +
+	"recentRule\x12G\n" +
+	"\x11heaviest_services\x18\x14 \x03(\v2\x1a.retrace.wire.ServiceUsageR\x10heaviestServices\"\x94\x01\n" +
+	"\fServiceUsage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
+	"\x0fhistory_seconds\x18\x03 \x01(\x01R\x0ehistorySeconds\x12\x1d\n" +
+	"\n" +
+	"span_bytes\x18\x04 \x01(\x04R\tspanBytes\"4\n" +
 	"\tKeepalive\x12'\n" +
 	"\x0fheartbeat_count\x18\x01 \x01(\x04R\x0eheartbeatCount\"@\n" +
 	"\x06Attach\x12\x1a\n" +
@@ -1730,46 +1813,48 @@ func file_internal_network_wire_wirepb_wire_proto_rawDescGZIP() []byte {
 	return file_internal_network_wire_wirepb_wire_proto_rawDescData
 }
 
-var file_internal_network_wire_wirepb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_network_wire_wirepb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_network_wire_wirepb_wire_proto_goTypes = []any{
-	(*Hello)(nil),       // 0: retrace.wire.Hello
-	(*Redaction)(nil),   // 1: retrace.wire.Redaction
-	(*Routing)(nil),     // 2: retrace.wire.Routing
-	(*Coordinator)(nil), // 3: retrace.wire.Coordinator
-	(*Target)(nil),      // 4: retrace.wire.Target
-	(*Leadership)(nil),  // 5: retrace.wire.Leadership
-	(*Heartbeat)(nil),   // 6: retrace.wire.Heartbeat
-	(*Keepalive)(nil),   // 7: retrace.wire.Keepalive
-	(*Attach)(nil),      // 8: retrace.wire.Attach
-	(*Close)(nil),       // 9: retrace.wire.Close
-	(*Settings)(nil),    // 10: retrace.wire.Settings
-	(*Probe)(nil),       // 11: retrace.wire.Probe
-	(*BatchEnd)(nil),    // 12: retrace.wire.BatchEnd
-	(*BatchAck)(nil),    // 13: retrace.wire.BatchAck
-	(*AckHeader)(nil),   // 14: retrace.wire.AckHeader
-	(*GatewayAck)(nil),  // 15: retrace.wire.GatewayAck
-	(*Straggler)(nil),   // 16: retrace.wire.Straggler
-	(*FeedAck)(nil),     // 17: retrace.wire.FeedAck
-	(*Refusal)(nil),     // 18: retrace.wire.Refusal
-	(*Coverage)(nil),    // 19: retrace.wire.Coverage
-	(*Loss)(nil),        // 20: retrace.wire.Loss
+	(*Hello)(nil),        // 0: retrace.wire.Hello
+	(*Redaction)(nil),    // 1: retrace.wire.Redaction
+	(*Routing)(nil),      // 2: retrace.wire.Routing
+	(*Coordinator)(nil),  // 3: retrace.wire.Coordinator
+	(*Target)(nil),       // 4: retrace.wire.Target
+	(*Leadership)(nil),   // 5: retrace.wire.Leadership
+	(*Heartbeat)(nil),    // 6: retrace.wire.Heartbeat
+	(*ServiceUsage)(nil), // 7: retrace.wire.ServiceUsage
+	(*Keepalive)(nil),    // 8: retrace.wire.Keepalive
+	(*Attach)(nil),       // 9: retrace.wire.Attach
+	(*Close)(nil),        // 10: retrace.wire.Close
+	(*Settings)(nil),     // 11: retrace.wire.Settings
+	(*Probe)(nil),        // 12: retrace.wire.Probe
+	(*BatchEnd)(nil),     // 13: retrace.wire.BatchEnd
+	(*BatchAck)(nil),     // 14: retrace.wire.BatchAck
+	(*AckHeader)(nil),    // 15: retrace.wire.AckHeader
+	(*GatewayAck)(nil),   // 16: retrace.wire.GatewayAck
+	(*Straggler)(nil),    // 17: retrace.wire.Straggler
+	(*FeedAck)(nil),      // 18: retrace.wire.FeedAck
+	(*Refusal)(nil),      // 19: retrace.wire.Refusal
+	(*Coverage)(nil),     // 20: retrace.wire.Coverage
+	(*Loss)(nil),         // 21: retrace.wire.Loss
 }
 var file_internal_network_wire_wirepb_wire_proto_depIdxs = []int32{
 	1,  // 0: retrace.wire.Hello.redaction:type_name -> retrace.wire.Redaction
 	3,  // 1: retrace.wire.Routing.coordinators:type_name -> retrace.wire.Coordinator
 	4,  // 2: retrace.wire.Routing.targets:type_name -> retrace.wire.Target
 	5,  // 3: retrace.wire.Target.leading:type_name -> retrace.wire.Leadership
-	14, // 4: retrace.wire.GatewayAck.header:type_name -> retrace.wire.AckHeader
-	16, // 5: retrace.wire.GatewayAck.stragglers:type_name -> retrace.wire.Straggler
-	14, // 6: retrace.wire.FeedAck.header:type_name -> retrace.wire.AckHeader
-	18, // 7: retrace.wire.FeedAck.refusals:type_name -> retrace.wire.Refusal
-	19, // 8: retrace.wire.FeedAck.coverage:type_name -> retrace.wire.Coverage
-	20, // 9: retrace.wire.Coverage.losses:type_name -> retrace.wire.Loss
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 4: retrace.wire.Heartbeat.heaviest_services:type_name -> retrace.wire.ServiceUsage
+	15, // 5: retrace.wire.GatewayAck.header:type_name -> retrace.wire.AckHeader
+	17, // 6: retrace.wire.GatewayAck.stragglers:type_name -> retrace.wire.Straggler
+	15, // 7: retrace.wire.FeedAck.header:type_name -> retrace.wire.AckHeader
+	19, // 8: retrace.wire.FeedAck.refusals:type_name -> retrace.wire.Refusal
+	20, // 9: retrace.wire.FeedAck.coverage:type_name -> retrace.wire.Coverage
+	21, // 10: retrace.wire.Coverage.losses:type_name -> retrace.wire.Loss
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_network_wire_wirepb_wire_proto_init() }
@@ -1783,7 +1868,7 @@ func file_internal_network_wire_wirepb_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_network_wire_wirepb_wire_proto_rawDesc), len(file_internal_network_wire_wirepb_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
