@@ -107,7 +107,7 @@ func (r *replica) openSpanIndex(directory string) (err error) {
 	if err != nil {
 		return err
 	}
-	r.store.SetSpanIndex(r.spans.GetRewriteCount, spanindex.PeerPattern, r.spans)
+	r.store.SetSpanIndex(r.spans, spanindex.PeerPattern)
 	r.spans.Start()
 	return nil
 }

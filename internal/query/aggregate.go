@@ -92,8 +92,6 @@ func newCounter(request *AggregateRequest, query *traceql.Query) (*table, traceC
 // EverySpan is the query whose candidates are all traces.
 const EverySpan = "{}"
 
-var everySpan, _ = traceql.Parse(EverySpan)
-
 // Aggregate returns the cells of one shard.
 func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRequest) (result Aggregate, err error) {
 	deadline := time.Now().Add(request.Timeout)
@@ -120,7 +118,7 @@ func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRe
 	result.DeferredCount = shard.CountDeferred()
 	selection := p.Selection
 	if s.visitsAll {
-		selection.Queries = append([]*traceql.Query{everySpan}, p.Queries[1:]...)
+		selection.Queries = append([]*traceql.Query{spanindex.EverySpan}, p.Queries[1:]...)
 	}
 	sampleRate := 0.0
 	order := sampleOrder{shard: shard, selection: &selection, memory: memoryAccount{limits: e.budget}}

@@ -16,6 +16,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/query"
 	"github.com/dalmora-pay/retrace/internal/query/querytest"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/traceql"
 )
 
@@ -186,6 +187,20 @@ func (h *history) checkMetrics(filter query.Filter) {
 	require.InDeltaMapValues(h.t, expected, actual, 1e-6, "%+v", filter)
 }
 
+// checkPacks requires that a search of the headers keeps the pack of each trace that has terms.
+func (h *history) checkPacks(terms model.Terms) {
+	for _, shard := range h.cluster.Shards {
+		packs, err := shard.Index.SelectPacks(h.t.Context(), shard.GetCatalog().ListPacks(), terms)
+		require.NoError(h.t, err)
+		for _, trace := range h.traces {
+			if id := trace.header.TraceID; h.cluster.GetShard(id) == shard && trace.header.Terms.ContainsAll(terms) {
+				position := shard.GetLastPosition(id)
+				require.True(h.t, slices.ContainsFunc(packs, func(pack catalog.Pack) bool { return position >= pack.Position && position < pack.GetEndPosition() }), "trace %s", id)
+			}
+		}
+	}
+}
+
 // TestEngineEqualsPlainEvaluation queries a store whose index is partly built, merged, purged, expired, copied, reopened and damaged.
 func TestEngineEqualsPlainEvaluation(t *testing.T) {
 	for seed := range uint64(3) {
@@ -199,6 +214,7 @@ func TestEngineEqualsPlainEvaluation(t *testing.T) {
 					filter := drawFilter(h.random, h.now)
 					matchingCount += min(h.checkSearch(filter), 1)
 					h.checkMetrics(filter)
+					h.checkPacks(model.AppendTerm(slices.Clone(filter.Traces.Terms), model.TermTrigger, "t2"))
 				}
 			}
 			require.Greater(t, matchingCount, 24, "too few of the 72 queries have a match")

@@ -111,6 +111,27 @@ func TestIndexRulesOutTracesOfOldPacks(t *testing.T) {
 	assert.Less(t, readCount, 200, "only the spans within a quarter of the longest need to be read")
 }
 
+func TestIndexRulesOutPacksOfAHeaderSearch(t *testing.T) {
+	s := newOrderStore(t)
+	trace := newTestTrace(5000, baseTime)
+	trace.header.Terms = model.AppendTerm(nil, model.TermService, "without spans")
+	s.AddRevision(trace.createRevision("rare"))
+	s.addOrders(1, 1000)
+	s.AddRevision(trace.createRevision("rare")) // It adds nothing, so the index has no row of it.
+	s.catchUp()
+	for terms, expected := range map[string]int{
+		string(model.AppendTerm(nil, model.TermService, "absent")): 0, string(model.AppendTerm(nil, model.TermError, "")): 21,
+	} {
+		packs, err := s.Index.SelectPacks(t.Context(), s.GetCatalog().ListPacks(), model.Terms(terms))
+		require.NoError(t, err)
+		assert.Len(t, packs, expected)
+	}
+	packs, err := s.Index.SelectPacks(t.Context(), s.GetCatalog().ListPacks(), trace.header.Terms)
+	require.NoError(t, err)
+	assert.Less(t, len(packs), 13, "a chunk has 512 rows")
+	assert.Equal(t, s.GetCatalog().Open, packs[len(packs)-1])
+}
+
 func TestPurgeAndExpiryRemoveValuesFromTheFiles(t *testing.T) {
 	s := newOrderStore(t)
 	s.addOrders(1, 1000)

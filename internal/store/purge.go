@@ -36,8 +36,6 @@ type purger struct {
 	mutex sync.Mutex // Serializes purges.
 	// packRewriteCount is the Catalog.RewriteCount up to which this replica's packs are erased.
 	packRewriteCount atomic.Int64
-	// getSpanIndexRewriteCount gives the same for the span index. It is nil if there is none.
-	getSpanIndexRewriteCount atomic.Pointer[func() int64]
 	// startedAtUnixMicro is the start of this replica's last successful purge.
 	startedAtUnixMicro atomic.Int64
 	// isRequested makes a purge due at once, and demand wakes its task.

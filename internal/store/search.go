@@ -122,9 +122,20 @@ func (s *searcher) searchPacks(ctx context.Context, packs []catalog.Pack) error 
 		return pack.MinAcceptedAt > s.maxAcceptedAt || pack.MaxAcceptedAt < s.minAcceptedAt
 	})
 	slices.SortFunc(packs, func(a, b catalog.Pack) int { return cmp.Compare(b.MaxAcceptedAt, a.MaxAcceptedAt) })
-	for _, pack := range packs {
+	for index := 0; index < len(packs); index++ {
+		pack := packs[index]
 		if !s.query.SlowestFirst && !s.fitsPage(model.Cursor{AcceptedAtUnixMicro: pack.MaxAcceptedAt, TraceID: highestID}) {
 			break
+		}
+		if index == packsBeforeSpanIndex {
+			selected, err := s.selectPacksWithTerms(ctx, packs[index+1:])
+			if err != nil {
+				return err
+			}
+			packs = append(packs[:index+1], selected...)
+		}
+		if !s.mayHaveMatch(pack) {
+			continue
 		}
 		if err := s.searchPack(ctx, pack); err != nil {
 			return err
@@ -167,21 +178,13 @@ func (s *searcher) selectCandidates(reader *table.Reader, pack catalog.Pack, aft
 		best = slices.CompactFunc(best, func(a, b candidate) bool { return a.cursor == b.cursor })
 		best, isFull = best[:min(len(best), maxCount)], len(best) >= maxCount
 	}
-	query := *s.query
-	if query.SlowestFirst && len(s.results) == query.Limit {
-		query.MinDuration = s.results[query.Limit-1].GetDuration()
-	}
-	if s.hasLoss { // A lost segment or fragment changes the status of a trace, but not its row.
-		if query.Status == model.StatusIncomplete {
-			query.Status = 0
-		}
-		if query.ConfirmedLoss != nil && *query.ConfirmedLoss {
-			query.ConfirmedLoss = nil
-		}
-	}
+	query := s.buildTableQuery()
 	scratch := scratchPool.Get().(*table.Scratch)
 	defer scratchPool.Put(scratch)
 	reader.Scratch = *scratch
+	if err := s.summarizeTable(reader, pack); err != nil {
+		return nil, err
+	}
 	addRow := func(row table.Row, cursor model.Cursor) {
 		if isFull && cursor.Compare(best[maxCount-1].cursor) > 0 || after != nil && cursor.Compare(*after) <= 0 {
 			return

@@ -39,16 +39,25 @@ func (s *Shard) IsDiskLow() bool { return s.capacity.disk.IsLow() }
 // GetPeers returns the client of the shard's other replicas.
 func (s *Shard) GetPeers() *peer.Client { return s.peers }
 
-// SetSpanIndex makes a purge wait until getRewriteCount returns the catalog's RewriteCount. It passes the requests of the other
-// replicas that match pattern to handler.
-func (s *Shard) SetSpanIndex(getRewriteCount func() int64, pattern string, handler http.Handler) {
-	s.purger.getSpanIndexRewriteCount.Store(&getRewriteCount)
-	s.mux.Handle(pattern, handler)
+// SpanIndex is the part of spanindex.Index that the store uses.
+type SpanIndex interface {
+	// ServeHTTP answers the other replicas.
+	http.Handler
+	// GetRewriteCount holds up a purge until it returns the catalog's RewriteCount.
+	GetRewriteCount() int64
+	// SelectPacks may remove from packs those in which no page has terms.
+	SelectPacks(ctx context.Context, packs []catalog.Pack, terms model.Terms) ([]catalog.Pack, error)
+}
+
+// SetSpanIndex passes the requests of the other replicas that match pattern to spans.
+func (s *Shard) SetSpanIndex(spans SpanIndex, pattern string) {
+	s.spanIndex.Store(&spans)
+	s.mux.Handle(pattern, spans)
 }
 
 func (s *Shard) getSpanIndexRewriteCount() int64 {
-	if getRewriteCount := s.purger.getSpanIndexRewriteCount.Load(); getRewriteCount != nil {
-		return (*getRewriteCount)()
+	if spans := s.spanIndex.Load(); spans != nil {
+		return (*spans).GetRewriteCount()
 	}
 	return math.MaxInt64
 }

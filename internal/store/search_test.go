@@ -10,6 +10,26 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
+func TestRepeatedSearchSkipsTablesWithoutAMatch(t *testing.T) {
+	cluster := startCluster(t, Config{PackBytes: 1}, useSmallLimits)
+	stored := newTraceGenerator(10).generateTraces(40)
+	cluster.storeSegments(1, stored...)
+	shard := cluster.getLeaderShard()
+	slowest, err := shard.Search(t.Context(), model.Query{SlowestFirst: true, Limit: 1})
+	require.NoError(t, err)
+	require.NotEmpty(t, shard.getCatalog().Sealed)
+	for _, pack := range shard.getCatalog().Sealed {
+		search := searcher{shard: shard, query: &model.Query{MinDuration: slowest[0].GetDuration() + 1}}
+		require.False(t, search.mayHaveMatch(pack))
+	}
+	for _, query := range []model.Query{{MinDuration: slowest[0].GetDuration()}, {Status: model.StatusIncomplete}, {ConfirmedLoss: new(true)}} {
+		actual, err := shard.Search(t.Context(), query)
+		require.NoError(t, err)
+		require.NotEmpty(t, actual)
+		require.Equal(t, searchReference(stored, query), actual)
+	}
+}
+
 func TestSlowestFirstPagesFollowTheLatestRevisions(t *testing.T) {
 	cluster, generator := startCluster(t, Config{}, useSmallLimits), newTraceGenerator(10)
 	stored := generator.generateTraces(300)

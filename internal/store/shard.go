@@ -86,6 +86,8 @@ type Shard struct {
 	purger      purger
 	salvager    salvager
 	importMutex sync.Mutex
+	summaries   summaryCache
+	spanIndex   atomic.Pointer[SpanIndex] // Nil until SetSpanIndex.
 
 	historyGuard   historyGuard
 	historyChecker historyChecker

@@ -89,6 +89,13 @@ func (s *Shard) AddRevision(revision model.Revision) {
 	s.state.EndPosition++
 }
 
+// GetLastPosition returns that of the last page of a stored trace.
+func (s *Shard) GetLastPosition(id model.TraceID) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Max(s.positions[id])
+}
+
 // SealPack ends the open pack, if there is one.
 func (s *Shard) SealPack() {
 	s.mutex.Lock()

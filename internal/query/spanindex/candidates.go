@@ -57,7 +57,7 @@ func (x *Index) ListParts(ctx context.Context, selection *Selection) ([]Part, er
 // appendPackParts appends parts in which every page is a candidate.
 func (l *partLister) appendPackParts(parts []Part, positions catalog.Extent) []Part {
 	forEachPack(l.state, positions, func(pack catalog.Pack) {
-		if l.selection.Bounds.Accepted.Overlaps(Range{pack.MinAcceptedAt, pack.MaxAcceptedAt}) {
+		if l.selection.Bounds.Accepted.Overlaps(getAcceptedRange(pack)) {
 			position := max(pack.Position, positions.Start)
 			parts = append(parts, Part{pack.MaxAcceptedAt, func(ctx context.Context) ([]Part, []Candidate, error) {
 				candidates, err := l.listPackCandidates(ctx, position, positions.End)

@@ -27,6 +27,9 @@ var (
 	pageIntrinsics = []traceql.FieldKind{traceql.FieldHost, traceql.FieldDuration, traceql.FieldTrigger, traceql.FieldRootService, traceql.FieldRootName}
 )
 
+// fieldsByTermKind has the terms of a header that are values of a field. A restored trace may name a service whose spans are lost.
+var fieldsByTermKind = map[model.TermKind]traceql.FieldKind{model.TermTrigger: traceql.FieldTrigger, model.TermService: traceql.FieldService}
+
 func isIndexed(field traceql.Field) bool {
 	return field.IsAttribute() || slices.Contains(sourceIntrinsics, field.Kind) || slices.Contains(spanIntrinsics, field.Kind) ||
 		slices.Contains(pageIntrinsics, field.Kind)
@@ -130,10 +133,10 @@ func (s *pageScanner) addPage(position int64, page *store.SearchPage) error {
 	return err
 }
 
-// selectNewTerms returns the trigger names and roots that earlier lacks.
+// selectNewTerms returns the trigger names, services and roots that earlier lacks.
 func selectNewTerms(terms, earlier model.Terms) (selected model.Terms) {
 	for kind, value := range terms.All() {
-		if (kind == model.TermTrigger || kind == model.TermRoot) && !earlier.Contains(kind, value) {
+		if (kind == model.TermTrigger || kind == model.TermService || kind == model.TermRoot) && !earlier.Contains(kind, value) {
 			selected = model.AppendTerm(selected, kind, value)
 		}
 	}
@@ -142,8 +145,8 @@ func selectNewTerms(terms, earlier model.Terms) (selected model.Terms) {
 
 func (s *pageScanner) addHeaderTerms(terms model.Terms) {
 	for kind, value := range terms.All() {
-		if kind == model.TermTrigger {
-			s.addValue(s.intrinsicKeys[traceql.FieldTrigger], traceql.NewString(value))
+		if field, isField := fieldsByTermKind[kind]; isField {
+			s.addValue(s.intrinsicKeys[field], traceql.NewString(value))
 			continue
 		}
 		service, name, _ := bytes.Cut(value, []byte(model.TermSeparator))

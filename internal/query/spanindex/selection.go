@@ -119,16 +119,8 @@ func (s *selector) selectRows(selection *Selection) match {
 	for _, query := range selection.Queries[1:] {
 		selected = s.requireBoth(selected, s.selectStage(query, query.Root))
 	}
-	for kind, value := range selection.Terms.All() {
-		field := traceql.FieldTrigger
-		if kind == model.TermService {
-			field = traceql.FieldService
-		}
-		_, isShortened := model.CutShortenedValue(string(value))
-		if (kind == model.TermTrigger || kind == model.TermService) && !isShortened {
-			rows := s.findRows(hashKey(getKey(traceql.Field{Kind: field})).getValueTerm(traceql.NewString(value)), matchShort)
-			selected = s.requireBoth(selected, match{scope: scopeTrace, rows: rows})
-		}
+	for _, required := range listTermLookups(selection.Terms) {
+		selected = s.requireBoth(selected, match{scope: scopeTrace, rows: s.findRows(required, matchShort)})
 	}
 	if selected.scope != scopeAll && needsLaterPages {
 		selected.rows = uniteRows(selected.rows, s.findRows(continuationTerm, matchFull))
@@ -137,6 +129,17 @@ func (s *selector) selectRows(selection *Selection) match {
 		selected.rows = uniteRows(selected.rows, s.findRows(wildcardTerm, matchFull))
 	}
 	return selected
+}
+
+// listTermLookups returns the terms of the trigger names and the services of a header.
+func listTermLookups(terms model.Terms) (lookups []term) {
+	for kind, value := range terms.All() {
+		field, isIndexed := fieldsByTermKind[kind]
+		if _, isShortened := model.CutShortenedValue(string(value)); isIndexed && !isShortened {
+			lookups = append(lookups, hashKey(getKey(traceql.Field{Kind: field})).getValueTerm(traceql.NewString(value)))
+		}
+	}
+	return lookups
 }
 
 func (s *selector) findRows(expected term, kind termMatch) rowSet {

@@ -54,7 +54,7 @@ func (r *Reader) ForEachMatch(query *model.Query, visit func(Row, model.Cursor))
 		}
 	}
 	var filters []byte
-	if hasFilter(query) || query.SlowestFirst {
+	if ReadsFilters(query) {
 		if filters, err = r.readTransientSection(sectionFilters); err != nil {
 			return err
 		}
