@@ -26,6 +26,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
 	"github.com/dalmora-pay/retrace/internal/agent/uplink"
+	"github.com/dalmora-pay/retrace/internal/agent/visitstream"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -89,6 +90,7 @@ func Start(config Config, logger *slog.Logger, registry *prometheus.Registry) (*
 	a.pipeline.logger, a.pipeline.budget, a.pipeline.maxSpanBytes = logger, a.budget, memlimit.GetMaxSpanBytes(config.BufferBytes)
 	a.pipeline.gate, a.pipeline.ingestDue = gate.New(), wait.NewSignal()
 	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher, memlimit.GetWorkingBytes(config.BufferBytes)/3)
+	a.pipeline.visitStreams = visitstream.NewTable(a.propagation.getKey)
 	a.pipeline.library = librarySink{pipeline: &a.pipeline, sources: map[*otlp.Source]checkedSource{}}
 	defer func() {
 		if a.predecessor != nil {
@@ -152,6 +154,7 @@ func (a *Agent) closeBuffer() error {
 	if a.pipeline.Buffer == nil {
 		return nil
 	}
+	a.pipeline.runLocked(a.pipeline.visitStreams.Close)
 	return a.pipeline.Close()
 }
 

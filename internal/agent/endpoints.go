@@ -16,6 +16,7 @@ func (a *Agent) newMux(guard *httpapi.Guard, otlpReceiver http.Handler) *http.Se
 	mux.Handle("POST /{$}", a.guardExport(guard, otlpReceiver))
 	mux.Handle("POST /v1/traces/", a.guardExport(guard, otlpReceiver))
 	mux.Handle("GET /api/v1/propagation", a.guardExport(guard, a.propagation))
+	mux.Handle("POST /api/v1/visits", a.guardExport(guard, http.HandlerFunc(a.handleVisitStream)))
 	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeMetrics, http.HandlerFunc(a.handleStatus)))
 	mux.Handle("POST /api/v1/rules/reload", guard.Require(httpapi.ScopeTrigger, http.HandlerFunc(a.handleReload)))
 	httpapi.RegisterTriggers(mux, guard, a.submitHTTPTrigger, a.prepareRelated)

@@ -144,6 +144,7 @@ func (p *pipeline) ingestRecords(records takeover.Records) {
 	for index := range records.Events {
 		p.AddEvent(&records.Events[index])
 	}
+	p.visitStreams.RecordEnds(records.Events)
 	for _, id := range records.DroppedIDs {
 		p.MarkDropped(id)
 	}
@@ -166,6 +167,7 @@ func (p *pipeline) ingestRecords(records takeover.Records) {
 	}
 	if records.Watermark != nil {
 		p.RecordPluginProcess()
+		p.visitStreams.RecordWatermark(now, *records.Watermark, p)
 		p.WithdrawSilence(&p.silences, records.Watermark.ProcessID, records.Watermark.Time)
 		if !p.watermarks.canTrack(*records.Watermark) {
 			p.untrackedExportAt.Store(new(now))

@@ -14,6 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/receiver"
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
+	"github.com/dalmora-pay/retrace/internal/agent/visitstream"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
@@ -51,6 +52,7 @@ type pipeline struct {
 	mutex sync.Mutex
 	*buffer.Buffer
 	watermarks          watermarkTable
+	visitStreams        *visitstream.Table
 	silences            buffer.Silences
 	redactor            *redaction.Redactor
 	redactionHash       uint64 // Of the configuration of redactor.
@@ -125,6 +127,7 @@ func (p *pipeline) checkExportsLocked(now time.Time, waitAge time.Duration) time
 	if delay > 0 {
 		p.watermarks.restartTimeouts(now)
 	}
+	p.readVisitStreamsLocked(now)
 	for _, process := range p.watermarks.removeSilentProcesses(now) {
 		p.RecordSilence(&p.silences, process.ID, process.ClockAge, process.Lag)
 	}

@@ -30,6 +30,7 @@ type status struct {
 	PinCapacityBytes uint64          `json:"pin_capacity_bytes"`
 	PinPressure      float64         `json:"pin_pressure"`
 	ProducerCount    int             `json:"producer_count"`
+	VisitStreamCount int             `json:"visit_stream_count"`
 	RuleCount        int             `json:"rule_count"`
 	RuleDrops        model.RuleDrops `json:"rule_drops"`
 	// ServiceUsages is sorted by descending rate.
@@ -71,6 +72,7 @@ func (a *Agent) getStatus() (result status, isOwner bool) {
 			result.RuleDrops = host.RuleDrops
 			result.ServiceUsages = append([]model.ServiceUsage{}, p.ListServices()...)
 			result.WaitingPinCount = p.GetWaitingPinCount()
+			result.VisitStreamCount = p.visitStreams.CountCoveredProcesses()
 		})
 	})
 	for _, mutex := range []*sync.Mutex{&a.settings.rulesMutex, &p.ingestMutex, &p.mutex} {
@@ -121,6 +123,7 @@ func (collector statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("retrace_agent_pinned_bytes", "Bytes of firm pins, in memory and spilled.", float64(current.PinnedBytes))
 	emitGauge("retrace_agent_pin_pressure_ratio", "Used share of the scarcest pin resource.", current.PinPressure)
 	emitGauge("retrace_agent_producer_queues", "Shared-memory queues of service processes.", float64(current.ProducerCount))
+	emitGauge("retrace_agent_visit_streams", "Plug-in processes on OTLP that have a visit stream.", float64(current.VisitStreamCount))
 	emitGauge("retrace_agent_rules", "Trigger rules in force.", float64(current.RuleCount))
 	emitGauge("retrace_agent_settings_revision", "Revision of the cluster settings that the agent has.", float64(current.SettingsRevision))
 	emitGauge("retrace_agent_settings_error", "1 if a part of that revision is not in force.", toNumber[current.SettingsError != ""])

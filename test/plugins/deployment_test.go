@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -137,10 +136,10 @@ func (d *deployment) restartService(t *testing.T, name string, edit func(*stack.
 	service := d.Services[name]
 	original := *service
 	restart := func(edit func(*stack.Service)) {
-		service.Process.Stop()
 		if service.Language == stack.Node && service.Tracing == stack.Plugin { // SIGINT ends Node.js without its exit handlers.
-			time.Sleep(killedProcessLossDuration)
+			waitForVisitStream(t, service.Agent)
 		}
+		service.Process.Stop()
 		edit(service)
 		require.NoError(t, d.StartService(context.Background(), service))
 	}

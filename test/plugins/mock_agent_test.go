@@ -46,14 +46,17 @@ type mockAgent struct {
 	*httptest.Server
 	isUnavailable atomic.Bool
 	isCollector   atomic.Bool // An ordinary OTLP collector, which has no /api/v1/propagation.
+	isBehindProxy atomic.Bool // It refuses visit streams.
 
 	queue      *queueAgent // Nil without addQueue.
 	drainQueue func()      // It adds to exports.
 
-	mutex         sync.Mutex
-	exports       exports
-	refusedBodies []string
-	triggerBodies []string
+	mutex              sync.Mutex
+	exports            exports
+	refusedBodies      []string
+	triggerBodies      []string
+	streams            []*visitStream // Those that no test has taken.
+	streamRequestCount int
 }
 
 func startMockAgent(t testing.TB) *mockAgent {
@@ -77,6 +80,7 @@ func startMockAgentOnReservedPort(t testing.TB) *mockAgent {
 
 func newMockAgent(t testing.TB, mux *http.ServeMux) *mockAgent {
 	agent := &mockAgent{}
+	mux.HandleFunc("POST /api/v1/visits", func(writer http.ResponseWriter, request *http.Request) { agent.serveVisitStream(t, writer, request) })
 	mux.HandleFunc("POST /", func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
 		agent.mutex.Lock()
@@ -114,7 +118,14 @@ func newMockAgent(t testing.TB, mux *http.ServeMux) *mockAgent {
 			mux.ServeHTTP(writer, request)
 		}
 	}))
-	t.Cleanup(agent.Close)
+	t.Cleanup(func() {
+		agent.Close()
+		agent.mutex.Lock()
+		defer agent.mutex.Unlock()
+		for _, stream := range agent.streams {
+			stream.Close()
+		}
+	})
 	return agent
 }
 

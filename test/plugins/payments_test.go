@@ -20,9 +20,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
-// killedProcessLossDuration covers the time in which an agent notices that a plug-in has been killed.
-const killedProcessLossDuration = 7 * time.Second
-
 // pluginServiceNames has one service for each plug-in.
 var pluginServiceNames = []string{"checkout", "risk", "authorizer"}
 
@@ -41,7 +38,6 @@ func TestPaymentExample(t *testing.T) {
 
 	lateID := d.requirePayment(t, "card=declined&broker_delay_ms=60000", http.StatusPaymentRequired)
 	earlyTrace := d.waitForTrace(t, lateID, expectMissing("checkout call_unresolved"))
-	// It precedes the kills, because a loss interval within its period would leave a host unverified.
 	t.Run("late consumer", func(t *testing.T) {
 		require.Greater(t, d.waitForCompleteTrace(t, lateID, "exact", paymentSpanCounts).Revision, earlyTrace.Revision)
 	})
@@ -62,13 +58,14 @@ func TestPaymentExample(t *testing.T) {
 	t.Run("scale-in", d.checkScaleIn)
 }
 
-// expectMissing accepts a trace whose missing entries are expectedEntries, each as "HOST REASON".
+// expectMissing accepts a trace whose missing entries are expectedEntries, each as "HOST REASON", in ascending order.
 func expectMissing(expectedEntries ...string) func(*client.Trace) error {
 	return func(trace *client.Trace) error {
 		var actualEntries []string
 		for _, entry := range trace.Missing {
 			actualEntries = append(actualEntries, fmt.Sprint(entry.Host, " ", entry.Reason))
 		}
+		slices.Sort(actualEntries)
 		if trace.Status != client.StatusIncomplete || !slices.Equal(expectedEntries, slices.Compact(actualEntries)) {
 			return fmt.Errorf("expected the missing entries %q, actual status %s with %+v", expectedEntries, trace.Status, trace.Missing)
 		}
@@ -107,41 +104,38 @@ func (d *deployment) waitForLog(t *testing.T, service, text string) {
 }
 
 func (d *deployment) checkKilledServices(t *testing.T) {
-	var earlierEntries []string // The entry of an edge service does not bound the period, which thus covers the earlier kills.
 	lateID := d.requirePayment(t, "card=declined&broker_delay_ms=60000", http.StatusPaymentRequired)
 	for _, name := range stack.ServiceNames {
 		if name == "receipts" { // Its kill could lose the spans of that consumer.
-			t.Run("late consumer", func(t *testing.T) { d.checkConsumerAfterKills(t, lateID) })
+			t.Run("late consumer", func(t *testing.T) { d.waitForCompleteTrace(t, lateID, "exact", paymentSpanCounts) })
 		}
 		id, traceParent := generateTraceParent()
 		var request sync.WaitGroup
 		request.Go(func() { _, _, _ = d.SendPayment(t.Context(), name+"_delay_ms=600000", traceParent) }) // The kill fails it.
 		d.waitForLog(t, name, "delaying "+id.String())
-		time.Sleep(time.Second) // Several export intervals, so that the agent has the start of the visit.
+		time.Sleep(time.Second) // Several export intervals, so that the agent has the earlier requests.
 		service := d.Services[name]
+		if service.Language != "" {
+			waitForVisitStream(t, service.Agent)
+		}
 		require.NoError(t, syscall.Kill(-service.Process.GetPID(), syscall.SIGKILL))
 		<-service.Process.Exited()
-		lossEnded := time.After(killedProcessLossDuration)
 		request.Wait()
 		d.triggerTrace(t, id)
 		require.NoError(t, d.StartService(t.Context(), service))
-		<-lossEnded
 		expectedEntries := []string{name + " spans_dropped"}
 		if name == "checkout" { // The span that would count as the root is absent.
 			expectedEntries = slices.Insert(expectedEntries, 0, "checkout parent_not_found")
 		}
-		t.Run(name, func(t *testing.T) { // It precedes the next kill, which the period of an unfinished trace would cover too.
+		t.Run(name, func(t *testing.T) {
 			d.waitForTrace(t, id, func(trace *client.Trace) error {
 				require.Equal(t, client.StatusIncomplete, trace.Status)
-				if actual := removeEntriesOfOtherHosts(trace, name); !slices.Equal(slices.Sorted(slices.Values(earlierEntries)), actual) {
-					return fmt.Errorf("expected the entries %q for other hosts, actual %q", earlierEntries, actual)
+				if actual := removeEntriesOfOtherHosts(trace, name); len(actual) > 0 {
+					return fmt.Errorf("expected no entry of another host, actual %q", actual)
 				}
 				return expectMissing(expectedEntries...)(trace)
 			})
 		})
-		if name != "ledger" { // A plug-in that sends no final export leaves a loss interval.
-			earlierEntries = append(earlierEntries, name+" spans_dropped confirmed=false")
-		}
 	}
 }
 
@@ -155,21 +149,6 @@ func removeEntriesOfOtherHosts(trace *client.Trace, host string) (removed []stri
 	})
 	slices.Sort(removed)
 	return removed
-}
-
-// checkConsumerAfterKills expects every span of a payment whose period has the kill of checkout, and possibly later kills.
-func (d *deployment) checkConsumerAfterKills(t *testing.T, id client.TraceID) {
-	trace := d.waitForTrace(t, id, func(trace *client.Trace) error {
-		for name, expected := range paymentSpanCounts {
-			if !slices.ContainsFunc(trace.Hosts, func(host client.Host) bool { return host.Host == name && host.SpanCount >= expected }) {
-				return fmt.Errorf("expected %d spans of %s, actual %+v", expected, name, trace.Hosts)
-			}
-		}
-		return nil
-	})
-	require.Subset(t, []string{"risk spans_dropped confirmed=false", "authorizer spans_dropped confirmed=false"}, removeEntriesOfOtherHosts(trace, "checkout"))
-	require.NoError(t, expectMissing("checkout spans_dropped")(trace))
-	require.False(t, trace.Missing[0].Confirmed)
 }
 
 func (d *deployment) checkQueueOverflow(t *testing.T, name string) {

@@ -2,6 +2,7 @@ package plugins
 
 import (
 	"bufio"
+	"context"
 	"flag"
 	"fmt"
 	"net/http"
@@ -80,14 +81,19 @@ func (g *spanGenerator) countLostSpans(b *testing.B) int {
 	return g.initialCount + g.generatedCount - readSpanCount(b, g.agent)
 }
 
-func readSpanCount(b *testing.B, agent *localcluster.Node) (count int) {
-	request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, agent.HTTPURL+"/metrics", nil)
+func readSpanCount(b *testing.B, agent *localcluster.Node) int {
+	return sumMetric(b, agent, "retrace_agent_spans_total")
+}
+
+// sumMetric adds the series of an integer metric.
+func sumMetric(b testing.TB, agent *localcluster.Node, metricName string) (count int) {
+	request, err := http.NewRequestWithContext(context.Background(), http.MethodGet, agent.HTTPURL+"/metrics", nil)
 	require.NoError(b, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(b, err)
 	defer response.Body.Close()
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		if name, text, _ := strings.Cut(lines.Text(), " "); strings.HasPrefix(name, "retrace_agent_spans_total{") {
+		if name, text, _ := strings.Cut(lines.Text(), " "); name == metricName || strings.HasPrefix(name, metricName+"{") {
 			value, err := strconv.ParseFloat(text, 64)
 			require.NoError(b, err)
 			count += int(value)

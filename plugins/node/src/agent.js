@@ -95,6 +95,17 @@ class AgentClient {
   }
 
   /**
+   * Asks on a new connection that it become the visit stream of this thread. The caller owns the socket.
+   * @param {string} processId
+   */
+  async requestVisitStream(processId) {
+    const connection = await this.#verifyPeer(new Connection(this.#options), false);
+    const { socket } = connection;
+    const body = JSON.stringify({ process: processId, address: socket.localAddress, port: socket.localPort });
+    return { socket, ...(await connection.sendRequest(this.#formatRequest('POST /api/v1/visits', body))) };
+  }
+
+  /**
    * Writes a request to a verified connection, if one is idle, when the event loop will not run again.
    * @param {string} path
    * @param {Uint8Array} body

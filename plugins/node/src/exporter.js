@@ -9,6 +9,7 @@ const { generateId } = require('./ids');
 const { logWarning } = require('./log');
 const { QueueClient } = require('./queue-client');
 const { Recorder } = require('./recorder');
+const { readWatermark } = require('./visit-stream');
 const { setUnreported, watchWorkers } = require('./workers');
 
 /** @import { Item } from './backlog' */
@@ -24,7 +25,6 @@ const BATCH_ITEM_COUNT = 1024;
 // Above its size limit, an agent can close the connection before the client reads the status.
 const MAX_REQUEST_BYTES = 4_000_000;
 
-const readWatermark = () => Math.max(Math.floor(performance.now()), 1);
 /** @param {Item[]} items */
 const getSpans = (items) => items.flatMap(({ span }) => span ?? []);
 /** @param {Item[]} items */
@@ -123,6 +123,7 @@ class Exporter {
       this.#isExportRequested = false;
       try {
         await this.#exportRound();
+        void this.recorder.visitStream.maintainConnection(this.agent, this.#processId);
       } catch (error) {
         // Such as a failed allocation. An unhandled rejection would end the service.
         this.recorder.reportLoss(this.#watermark);

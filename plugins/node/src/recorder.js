@@ -2,7 +2,7 @@
 // else to the backlog, which this module moves to the queue or Exporter sends as OTLP.
 //
 // Invariants: a record goes to the subqueue only while the backlog is empty, so both keep their order. Each visit is known to the
-// agent from the subqueue, the lane, the word `backlog since` or Presence, unless the transport is OTLP.
+// agent from the subqueue, the lane, the word `backlog since` or Presence. Over OTLP it is known from VisitStream, if that is open.
 'use strict';
 
 const { setTimeout: sleep } = require('node:timers/promises');
@@ -12,6 +12,7 @@ const { logWarning } = require('./log');
 const { Presence } = require('./presence');
 const { ProtobufWriter } = require('./protobuf');
 const { SPAN_OFFSET } = require('./queue-file');
+const { VisitStream } = require('./visit-stream');
 const { setUnreported } = require('./workers');
 
 /** @import { Item } from './backlog' */
@@ -32,6 +33,7 @@ class Recorder {
   resourceDetection;
   onBacklog = () => {}; // It follows each item that waits for OTLP.
   wakeAgent = () => {};
+  visitStream = new VisitStream();
 
   /** @type {QueueFile | undefined} */
   #file;
@@ -94,6 +96,7 @@ class Recorder {
     try {
       if (this.#findDirectFile()?.subqueue.writeLine(line) || (isFirst && this.#file?.lane.writeLine(line))) return;
       if (!this.isAttached) setUnreported(true);
+      if (line[0] === 'S') this.visitStream.writeLine(line);
       if (this.backlog.canAddLine()) this.#deferLine(line, isFirst);
       else if (!this.#file?.writeDropped(line)) this.reportLoss(performance.now());
     } catch (error) {

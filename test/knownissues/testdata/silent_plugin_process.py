@@ -1,4 +1,4 @@
-"""A plug-in process that is cut off from its agent and still serves is absent from a `complete` trace.
+"""A plug-in process with no visit stream that is cut off and still serves is absent from a `complete` trace.
 
 Steps: send the watermarks of a process to agent-1, and stop. 20 s later agent-0 publishes a message, which that process
 would consume too. Trigger it. --control publishes the message after 2 s.

@@ -5,6 +5,7 @@ import json
 import math
 import os
 import re
+import socket
 import threading
 import time
 from collections.abc import Mapping
@@ -120,6 +121,15 @@ class AgentConnection:
         except REQUEST_ERRORS:
             self.close()
             raise
+
+    def request_visit_stream(self, process_id: str) -> tuple[socket.socket, int, bytes]:
+        """Ask that this connection become the visit stream of the process. Return its socket and the response."""
+        self.fetch_settings()
+        if (stream := self._connection.sock) is None:
+            raise ConnectionError("the peer closed the connection")
+        address, port = stream.getsockname()[:2]
+        body = json.dumps({"process": process_id, "address": address, "port": port}).encode()
+        return stream, *self.post_body("/api/v1/visits", body, "application/json")
 
     def _send_request(self, method: str, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[int, bytes]:
         self._connection.request(method, path, body, headers)

@@ -17,6 +17,7 @@ from retrace_otel._inherited import InheritedVisits
 from retrace_otel._log import log_warning, logger
 from retrace_otel._queue_client import QueueClient
 from retrace_otel._recorder import BATCH_ITEM_COUNT, MAX_REQUEST_BYTES, Item, Recorder, Transport
+from retrace_otel._visit_stream import read_watermark
 
 EXPORT_INTERVAL_S = 0.15
 # A process that records after the SDK's shutdown sends watermarks until it has been idle for this long.
@@ -28,10 +29,6 @@ CHILD_WAIT_S = 0.5
 CHILD_WAIT_RATIO = 0.02
 
 _MARKER_SCOPE = InstrumentationScope("retrace.visits")
-
-
-def _read_watermark() -> int:
-    return max(time.monotonic_ns() // 1_000_000, 1)
 
 
 class Exporter:
@@ -63,7 +60,7 @@ class Exporter:
         self._start_time, self._waited_s = time.monotonic(), 0.0
         self._process_id = os.urandom(8).hex()
         self._sequence = 0
-        self._watermark = _read_watermark()  # Of the previous round.
+        self._watermark = read_watermark()  # Of the previous round.
         self._set_attached(is_attached)
         self._has_open_export = False  # The agent has accepted a request that was no final export.
         self._final_export_time = math.inf  # From when an empty round is the final export. Finite after a shutdown.
@@ -150,6 +147,7 @@ class Exporter:
                 if start_time >= next_settings_time and self._fetch_settings():
                     next_settings_time = start_time + SETTINGS_INTERVAL_S
                 self._export_round()
+                self.recorder.visit_stream.maintain_connection(self._process_id)
             except Exception as error:  # Such as MemoryError. The end of this thread would lose every later span.
                 self.recorder.report_loss(self._watermark / 1000)
                 self._connection.close()
@@ -158,10 +156,10 @@ class Exporter:
 
     def _export_round(self) -> None:
         """Deliver the items that are queued now. Only the last request advances the watermark."""
-        watermark = _read_watermark()
+        watermark = read_watermark()
         for line in self.inherited_visits.take_records():
             with self.recorder.lock:
-                self.recorder.announce_visit(line)
+                self.recorder.add_line(line)  # Not on the visit stream, whose end would abort the visit.
         item_count = len(self.recorder.backlog)
         while True:
             batch = self.recorder.take_items(min(item_count, BATCH_ITEM_COUNT))

@@ -4,7 +4,8 @@ They go to the queue if there is one with space, and else to the backlog, which 
 Exporter sends as OTLP.
 
 Invariants: a record goes to the subqueue only while the backlog is empty, so both keep their order. Each visit is known
-to the agent from the subqueue, the lane, the word `backlog since` or Presence, unless the transport is OTLP.
+to the agent from the subqueue, the lane, the word `backlog since` or Presence. Over OTLP it is known from VisitStream,
+if that is open.
 """
 
 import enum
@@ -24,6 +25,7 @@ from retrace_otel._encoder import MAX_SPAN_BYTES, Source, SpanSizeError, encode_
 from retrace_otel._log import log_warning
 from retrace_otel._presence import Presence
 from retrace_otel._queue_file import DROPPED, LINE, QueueFile, encode_record
+from retrace_otel._visit_stream import VisitStream
 
 BATCH_ITEM_COUNT = 1024
 # Above its size limit, an agent can close the connection before the client reads the status.
@@ -69,6 +71,7 @@ class Recorder:
         self.transport = transport
         self.backlog: deque[Item] = deque()
         self.wakes_for_each_line = False
+        self.visit_stream = VisitStream(agent, self.lock)
         self._max_item_count = agent.max_queue_size or _DEFAULT_MAX_ITEM_COUNT
         self._max_bytes = max(_DEFAULT_MAX_BYTES, agent.max_queue_size * _BYTES_PER_CONFIGURED_ITEM)
         self._byte_count = 0  # Of the backlog, and of the items that were taken but not released.
@@ -195,6 +198,7 @@ class Recorder:
         self.transport = Transport.OTLP  # No thread serves this backlog.
         self.backlog.clear()
         self._presence.close()
+        self.visit_stream.close()
 
     def _add_source(self, key: tuple[int, int], span: ReadableSpan) -> Source:
         if len(self._sources) >= _MAX_SOURCE_COUNT:
@@ -236,6 +240,8 @@ class Recorder:
                 return
             if is_first and file.lane.write_record(record):
                 return
+        elif is_first and line.startswith(b"S"):
+            self.visit_stream.write_line(line)
         if not self._can_add_line():
             self._report_dropped_line(line)
             return

@@ -51,7 +51,7 @@ final class AgentConnection implements Closeable {
   void fetchSettings() throws IOException {
     try {
       if (socket == null) {
-        openSocket();
+        openSocket(new Socket(Proxy.NO_PROXY));
       }
       agent.loadSettings(sendRequest("GET /api/v1/propagation", "", new byte[0], 0));
     } catch (IOException | Error e) {
@@ -73,8 +73,21 @@ final class AgentConnection implements Closeable {
     }
   }
 
-  private void openSocket() throws IOException {
-    socket = new Socket(Proxy.NO_PROXY);
+  /** Connects {@code unconnected}, and asks that it become the visit stream of this process. */
+  Response requestVisitStream(Socket unconnected, String processId) throws IOException {
+    openSocket(unconnected);
+    fetchSettings();
+    JsonObject fields = new JsonObject();
+    fields.addProperty("process", processId);
+    fields.addProperty("address", unconnected.getLocalAddress().getHostAddress());
+    fields.addProperty("port", unconnected.getLocalPort());
+    byte[] body = fields.toString().getBytes(StandardCharsets.UTF_8);
+    return sendRequest(
+        "POST /api/v1/visits", "Content-Type: application/json\r\n", body, body.length);
+  }
+
+  private void openSocket(Socket unconnected) throws IOException {
+    socket = unconnected;
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(REQUEST_TIMEOUT_MILLIS);
     socket.connect(

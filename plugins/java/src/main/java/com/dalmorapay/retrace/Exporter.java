@@ -44,6 +44,7 @@ final class Exporter {
           nextSettingsMillis = startMillis + SETTINGS_INTERVAL_MILLIS;
         }
         exportRound();
+        recorder.visitStream.maintainConnection(processId);
         if (failure != null) { // Logging needs memory, which may have been the cause.
           recorder.log.logWarning("dropped a batch: " + failure);
           failure = null;

@@ -22,7 +22,8 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * <p>Invariants: a record goes to the subqueue only while the backlog is empty, so both keep their
  * order. Each visit is known to the agent from the subqueue, the lane, the word "backlog since" or
- * Presence, unless the transport is OTLP. No code of the service runs under the monitor.
+ * Presence. Over OTLP it is known from VisitStream, if that is open. No code of the service runs
+ * under the monitor.
  */
 final class Recorder {
   static final int FLUSH_TIMEOUT_MILLIS = 2000;
@@ -42,6 +43,7 @@ final class Recorder {
   }
 
   final Log log = new Log();
+  final VisitStream visitStream;
   final LongAdder openVisitCount = new LongAdder();
   volatile boolean isSdkStopped; // The SDK starts no further span.
   volatile boolean isExiting;
@@ -68,6 +70,7 @@ final class Recorder {
     this.agent = agent;
     this.backlog = backlog;
     this.presence = presence;
+    visitStream = new VisitStream(agent, log);
   }
 
   /** Records or drops {@code span}. The end of its visit counts it either way. */
@@ -100,7 +103,11 @@ final class Recorder {
 
   /** Records the first line of a visit. */
   void announceVisit(String line) {
-    writeLine(line, Records.encodeLine(line), true);
+    byte[] record = Records.encodeLine(line);
+    writeLine(line, record, true);
+    if (line.charAt(0) == 'S') { // Second, so that a stream which opens meanwhile misses nothing.
+      visitStream.writeLine(record);
+    }
   }
 
   /** Returns a result that succeeds once the agent or its queue has every earlier record. */
