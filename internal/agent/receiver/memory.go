@@ -63,6 +63,8 @@ type requestMemory struct {
 	// no window update, which would cost a write.
 	windowBytes int
 	pooledBytes *semaphore.Weighted
+	// largeBytes is the part of pooledBytes that bodies above mappingStepBytes may hold, so they leave some to batches of usual size.
+	largeBytes  *semaphore.Weighted
 	mappingSlot *semaphore.Weighted
 	// waitingBytes is the memory of the transports that wait for mappingSlot, plus the growth of the unfinished pooled
 	// bodies of unknown length. A request may wait up to maxWaitingBytes, but grow only up to maxUnsizedBytes.
@@ -84,6 +86,7 @@ func newRequestMemory(bufferBytes int64, budget *memlimit.Budget, backlog *Backl
 		maxPooledBytes:  int(max(pooledBytes/4, minPoolBytes/2)),
 		windowBytes:     int(min(max(bufferBytes/768, 64<<10), 2<<20)),
 		pooledBytes:     semaphore.NewWeighted(pooledBytes),
+		largeBytes:      semaphore.NewWeighted(pooledBytes * 3 / 4),
 		mappingSlot:     semaphore.NewWeighted(1),
 		maxWaitingBytes: maxWaitingBytes,
 		maxUnsizedBytes: max(int64(memlimit.GetWorkingBytes(bufferBytes))-maxRequestBytes-maxWaitingBytes, minUnsizedBytes),
@@ -97,6 +100,25 @@ func (m *requestMemory) addWaitingBytes(byteCount, limit int64) bool {
 		return false
 	}
 	return true
+}
+
+// acquirePooledBytes reports whether the pool has space for a buffer of this capacity.
+func (m *requestMemory) acquirePooledBytes(capacity int) bool {
+	if !m.pooledBytes.TryAcquire(int64(capacity)) {
+		return false
+	}
+	if capacity > mappingStepBytes && !m.largeBytes.TryAcquire(int64(capacity)) {
+		m.pooledBytes.Release(int64(capacity))
+		return false
+	}
+	return true
+}
+
+func (m *requestMemory) releasePooledBytes(capacity int) {
+	m.pooledBytes.Release(int64(capacity))
+	if capacity > mappingStepBytes {
+		m.largeBytes.Release(int64(capacity))
+	}
 }
 
 // body is the decompressed content of one request. It must be released.
@@ -179,13 +201,13 @@ func (b *body) releaseUnsizedBytes() {
 
 func (b *body) growInPool(capacity int) bool {
 	sizeClass := bits.Len(uint(capacity - 1))
-	if capacity = 1 << sizeClass; capacity > b.memory.maxPooledBytes || !b.memory.pooledBytes.TryAcquire(int64(capacity)) {
+	if capacity = 1 << sizeClass; capacity > b.memory.maxPooledBytes || !b.memory.acquirePooledBytes(capacity) {
 		return false
 	}
 	pooled := freeBodies[sizeClass].Get()
 	if pooled == nil {
 		if capacity > minBodyBytes && !b.memory.budget.CanAllocate(capacity) {
-			b.memory.pooledBytes.Release(int64(capacity))
+			b.memory.releasePooledBytes(capacity)
 			return false
 		}
 		pooled = &bufferpool.Buffer{Bytes: make([]byte, 0, capacity)}
@@ -254,7 +276,7 @@ func (b *body) releaseBuffer() {
 	if b.pooled != nil {
 		capacity := cap(b.pooled.Bytes)
 		freeBodies[bits.Len(uint(capacity-1))].Put(b.pooled)
-		b.memory.pooledBytes.Release(int64(capacity))
+		b.memory.releasePooledBytes(capacity)
 	} else if b.mapping != nil {
 		_ = unix.Munmap(b.mapping) // It fails only for a range that is not mapped.
 		b.memory.budget.AddMappedBytes(-cap(b.data))

@@ -17,10 +17,12 @@ import (
 // readTimeout. Other requests take back what they need: the slot, which costs the paused one nothing, and if memory is short
 // the memory, for which the paused request gets a retryable refusal.
 const (
-	// stallTimeout is the wait for the next byte after which a sender counts as stalled. It is below buffer.MinStall, so that
-	// the waiting requests do not count as a stall of the host.
+	// stallTimeout is the wait for the next minProgressBytes after which a sender counts as stalled. It is below buffer.MinStall,
+	// so that the waiting requests do not count as a stall of the host.
 	stallTimeout      = 500 * time.Millisecond
 	stallPollInterval = 50 * time.Millisecond
+	// A process on the same host that sends less than minProgressBytes in that time is throttled or starved.
+	minProgressBytes = 64 << 10
 )
 
 var errStalled = errors.New("the request did not arrive in time: retry later")
@@ -31,16 +33,26 @@ type upload struct {
 	list      *uploadList
 	interrupt func() // It makes a blocked read of source fail. It is nil if the transport cannot do that.
 
-	readStartedAt atomic.Int64 // A time.Duration since list.epoch, or zero between two reads.
+	// progressBytes have arrived in reads that took waitTime. Both restart at minProgressBytes.
+	progressBytes int
+	waitTime      time.Duration
+
+	stallsAt      atomic.Int64 // A time.Duration since list.epoch, or zero between two reads.
 	holdsMemory   atomic.Bool  // It holds more than minBodyBytes.
 	holdsSlot     atomic.Bool  // Whoever clears it releases requestMemory.mappingSlot.
 	isInterrupted atomic.Bool
 }
 
 func (u *upload) Read(destination []byte) (int, error) {
-	u.readStartedAt.Store(int64(max(time.Since(u.list.epoch), 1)))
+	startedAt := time.Since(u.list.epoch)
+	u.stallsAt.Store(int64(max(startedAt+stallTimeout-u.waitTime, 1)))
 	count, err := u.source.Read(destination)
-	u.readStartedAt.Store(0)
+	u.stallsAt.Store(0)
+	u.waitTime += time.Since(u.list.epoch) - startedAt
+	u.progressBytes += count
+	if u.progressBytes >= minProgressBytes {
+		u.progressBytes, u.waitTime = 0, 0
+	}
 	if err != nil && !errors.Is(err, io.EOF) && (u.isInterrupted.Load() || errors.Is(err, os.ErrDeadlineExceeded)) {
 		err = fmt.Errorf("%w: %w", errStalled, err)
 	}
@@ -48,8 +60,8 @@ func (u *upload) Read(destination []byte) (int, error) {
 }
 
 func (u *upload) isStalled() bool {
-	startedAt := time.Duration(u.readStartedAt.Load())
-	return startedAt != 0 && time.Since(u.list.epoch)-startedAt >= stallTimeout
+	stallsAt := time.Duration(u.stallsAt.Load())
+	return stallsAt != 0 && time.Since(u.list.epoch) >= stallsAt
 }
 
 func (u *upload) interruptRead() {

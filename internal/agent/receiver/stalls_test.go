@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"sync"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -19,6 +20,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
@@ -53,6 +55,48 @@ func TestStalledSenderGivesUpTheMappingSlotAndLosesNothing(t *testing.T) {
 		require.Equal(t, effects{SpanCount: 2 * spanCount}, sink.effects)
 		require.True(t, receiver.memory.mappingSlot.TryAcquire(1))
 	})
+}
+
+// startSlowUploads starts requests of requestBytes that send 20,000 bytes, and then one byte in each interval.
+func startSlowUploads(t *testing.T, receiver *Receiver, count, requestBytes int, interval time.Duration) {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for range count {
+		sender, transport := net.Pipe()
+		running.Go(func() {
+			defer transport.Close()
+			_, _ = receiver.ingestRequest(t.Context(), payload{reader: transport, length: int64(requestBytes)}) // It is never finished.
+		})
+		running.Go(func() {
+			defer sender.Close()
+			for _, err := sender.Write(make([]byte, 20_000)); err == nil && wait.Sleep(t.Context(), interval); {
+				_, err = sender.Write([]byte{0})
+			}
+		})
+		synctest.Wait()
+	}
+}
+
+func TestSlowSendersLeaveMemoryForOtherServices(t *testing.T) {
+	request := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
+	for name, test := range map[string]struct {
+		uploadCount, uploadBytes int
+		maxDelay                 time.Duration
+	}{
+		"large requests": {30, 1_000_000, 0},
+		"usual requests": {9, 500_000, 3 * stallTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testutil.RunWithFakeClock(t, func(t *testing.T) {
+				receiver := New(new(recordingSink), getTestKey, 64*bytesize.MB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry())
+				startSlowUploads(t, receiver, test.uploadCount, test.uploadBytes, stallTimeout/4)
+				startedAt := time.Now()
+				_, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(request), length: int64(len(request))})
+				require.NoError(t, err)
+				require.LessOrEqual(t, time.Since(startedAt), test.maxDelay)
+			})
+		})
+	}
 }
 
 func TestStalledSenderGivesUpItsMemoryIfThatIsShort(t *testing.T) {

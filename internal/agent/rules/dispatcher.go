@@ -15,11 +15,13 @@ import (
 
 const (
 	maxPendingPerName = 4096
-	maxPendingTotal   = 16384
-	minPendingTotal   = 256 // That many need no spare memory.
-	minRetryDelay     = 500 * time.Millisecond
-	maxRetryDelay     = 8 * time.Second
-	relatedSuffix     = ".related"
+	// minPendingPerService triggers of a service may wait beyond maxPendingPerName, which another service may have used up.
+	minPendingPerService = 64
+	maxPendingTotal      = 16384
+	minPendingTotal      = 256 // That many need no spare memory.
+	minRetryDelay        = 500 * time.Millisecond
+	maxRetryDelay        = 8 * time.Second
+	relatedSuffix        = ".related"
 )
 
 // finalResults has the outcomes that end a trigger. A retry would defeat the setting trigger_limits, and fill the queue.
@@ -46,25 +48,27 @@ type Dispatcher struct {
 	logMutex sync.Mutex  // Acquired before mutex, which is not held during a write.
 	log      *triggerLog // Nil until OpenLog.
 
-	mutex         sync.Mutex
-	pending       map[uint64]*pendingTrigger // By RequestID. Each is in flight, in unsent or in refused.
-	unsent        []model.TriggerRequest
-	refused       []*pendingTrigger
-	countByName   map[string]int
-	lastRequestID uint64
-	unlogged      []logRecord // The changes of pending since the last flushLog.
+	mutex          sync.Mutex
+	pending        map[uint64]*pendingTrigger // By RequestID. Each is in flight, in unsent or in refused.
+	unsent         []model.TriggerRequest
+	refused        []*pendingTrigger
+	countByName    map[string]int
+	countByService map[string]int
+	lastRequestID  uint64
+	unlogged       []logRecord // The changes of pending since the last flushLog.
 }
 
 // NewDispatcher returns a Dispatcher that queues triggers until Run. While hasFreeMemory returns false, neither
 // its queue nor the statistics of its Evaluator grow past a minimum.
 func NewDispatcher(registry prometheus.Registerer, hasFreeMemory func() bool, isMuted func(name string) bool) *Dispatcher {
 	return &Dispatcher{
-		resultCounter: resultCounter{results: newResultMetric(registry)},
-		isMuted:       isMuted,
-		hasFreeMemory: hasFreeMemory,
-		wake:          wait.NewSignal(),
-		pending:       map[uint64]*pendingTrigger{},
-		countByName:   map[string]int{},
+		resultCounter:  resultCounter{results: newResultMetric(registry)},
+		isMuted:        isMuted,
+		hasFreeMemory:  hasFreeMemory,
+		wake:           wait.NewSignal(),
+		pending:        map[uint64]*pendingTrigger{},
+		countByName:    map[string]int{},
+		countByService: map[string]int{},
 	}
 }
 
@@ -156,8 +160,8 @@ func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, o
 // addTriggerLocked returns nil if the queue is full.
 func (d *Dispatcher) addTriggerLocked(ruleName string, request model.TriggerRequest, origin model.TraceID) *pendingTrigger {
 	request.ID = model.NewTriggerID() // Each retry repeats it.
-	if len(d.pending) == maxPendingTotal || d.countByName[request.Name] == maxPendingPerName ||
-		len(d.pending) >= minPendingTotal && !d.hasFreeMemory() {
+	isNameFull := d.countByName[request.Name] >= maxPendingPerName && d.countByService[request.Service] >= minPendingPerService
+	if len(d.pending) == maxPendingTotal || isNameFull || len(d.pending) >= minPendingTotal && !d.hasFreeMemory() {
 		d.countResult(ruleName, resultQueueFull)
 		return nil
 	}
@@ -171,7 +175,8 @@ func (d *Dispatcher) enqueueLocked(ruleName string, request model.TriggerRequest
 	request.RequestID = d.lastRequestID
 	trigger := &pendingTrigger{request: request, ruleName: ruleName, origin: origin}
 	d.pending[trigger.request.RequestID] = trigger
-	d.countByName[trigger.request.Name]++
+	d.countByName[request.Name]++
+	d.countByService[request.Service]++
 	d.unsent = append(d.unsent, trigger.request)
 	d.wake.Notify()
 	return trigger
@@ -187,11 +192,17 @@ func (d *Dispatcher) addRelated(ruleName string, origin model.TriggerRequest, id
 	}
 }
 
+func decrementCount(counts map[string]int, key string) {
+	counts[key]--
+	if counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
 func (d *Dispatcher) finishTriggerLocked(trigger *pendingTrigger, result string) {
 	delete(d.pending, trigger.request.RequestID)
-	if d.countByName[trigger.request.Name]--; d.countByName[trigger.request.Name] == 0 {
-		delete(d.countByName, trigger.request.Name)
-	}
+	decrementCount(d.countByName, trigger.request.Name)
+	decrementCount(d.countByService, trigger.request.Service)
 	d.countResult(trigger.ruleName, result)
 	d.unlogged = append(d.unlogged, logRecord{RequestID: trigger.request.RequestID})
 }

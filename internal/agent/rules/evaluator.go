@@ -3,13 +3,10 @@ package rules
 import (
 	"cmp"
 	"hash/maphash"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -44,8 +41,7 @@ type compiledRule struct {
 	*loadedRule
 	guardSets     []guardSet
 	threshold     spanThreshold
-	limiter       *rate.Limiter
-	skipped       skippedMatches
+	limiter       ruleLimiter
 	matchedTraces *matchSet
 	matchSeed     uint64 // It separates the rules that share matchedTraces.
 }
@@ -95,8 +91,7 @@ func (evaluator *Evaluator) compileRule(rule *loadedRule, compiledCount int) *co
 		conditions:    append(conditions, view.compileConditions(definition, filter)...),
 		matchedTraces: evaluator.assignMatchSet(),
 		matchSeed:     rand.Uint64(),
-		// Stock SDKs export every 5 s, so the burst holds the matches of one such batch.
-		limiter: rate.NewLimiter(rate.Limit(maxPerSecond), int(math.Ceil(5*maxPerSecond))),
+		limiter:       newRuleLimiter(maxPerSecond),
 	}
 	compiled.guardSets, compiled.threshold = findRequirements(definition, filter)
 	return compiled
@@ -157,19 +152,20 @@ func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {
 	if !rule.matchedTraces.addMatch(hash, now.Sub(evaluator.createdAt)) {
 		return
 	}
+	share := rule.limiter.getShare(now, view.source.serviceHash, evaluator.dispatcher)
 	switch {
-	case definition.DryRun && rule.limiter.AllowN(now, 1):
+	case definition.DryRun && rule.limiter.takeToken(now, share):
 		evaluator.dispatcher.countResult(definition.Name, resultDryRun)
 	case definition.DryRun:
 		evaluator.dispatcher.countResult(definition.Name, resultDryRunRateLimited)
 	case evaluator.dispatcher.isMuted(name): // It uses no token, which the other names of the rule may need.
 		evaluator.dispatcher.countResult(definition.Name, resultMuted)
-	case !rule.limiter.AllowN(now, 1):
+	case !rule.limiter.takeToken(now, share):
 		evaluator.dispatcher.countResult(definition.Name, resultRateLimited)
-		evaluator.dispatcher.addSkippedMatch(&rule.skipped)
+		evaluator.dispatcher.addSkippedMatch(&share.skipped)
 	default:
 		origin := model.TriggerRequest{TraceID: view.fields.TraceID, Name: name, Service: view.source.GetService()}
-		evaluator.dispatcher.addMatch(definition.Name, origin, &rule.skipped, getHoldDuration(rule.limiter, now))
+		evaluator.dispatcher.addMatch(definition.Name, origin, &share.skipped, rule.limiter.getHoldDuration(now, share))
 		related := relatedSet{origin: origin.TraceID, remaining: definition.Related}
 		evaluator.collectRelated(&related, true)
 		evaluator.dispatcher.addRelated(definition.Name, origin, related.ids)

@@ -49,14 +49,16 @@ func (f *fixture) loadRules(text string) {
 	require.NoError(f, f.SetRules(rules))
 }
 
-func (f *fixture) addSpans(spans ...*tracepb.Span) {
+func (f *fixture) addSpans(spans ...*tracepb.Span) { f.addServiceSpans("shop", spans...) }
+
+func (f *fixture) addServiceSpans(service string, spans ...*tracepb.Span) {
 	for _, span := range spans {
 		var fields otlp.SpanFields
 		encoded := otlptest.Marshal(span)
 		if err := otlp.ValidateSpan(encoded, &fields); err != nil {
 			f.Fatal(err)
 		}
-		f.EvaluateSpan(f.now, NewSource(otlptest.NewSource("shop", otlptest.NewAttribute("region", "eu"))), encoded, &fields)
+		f.EvaluateSpan(f.now, NewSource(otlptest.NewSource(service, otlptest.NewAttribute("region", "eu"))), encoded, &fields)
 	}
 }
 

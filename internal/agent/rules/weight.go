@@ -5,12 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// A match above max_per_second adds 1 to the weight of one of its rule's triggers, so the weights sum to the matches. A burst may end
+// A match above max_per_second adds 1 to the weight of a trigger of its rule and service, so the weights sum to the matches. A burst may end
 // with such matches, so the triggers that take the last tokens are held until the next token is due, and share them.
 const (
 	maxHeldTokenCount = 100
@@ -18,20 +16,20 @@ const (
 	maxHoldDuration   = 2 * time.Second        // The trace is not pinned meanwhile.
 )
 
-// skippedMatches distributes the matches that one rule has not triggered. Dispatcher.mutex guards it.
+// skippedMatches distributes the matches of one service that one rule has not triggered. Dispatcher.mutex guards it.
 type skippedMatches struct {
 	held         []*pendingTrigger // In order of sendAt. The first ones may have been sent.
 	nextIndex    int               // Of held.
-	carriedCount uint32            // The matches that found no held trigger. They go to the rule's next one.
+	carriedCount uint32            // The matches that found no held trigger. They go to the next one.
 }
 
 // getHoldDuration returns the delay of the trigger that has just taken a token.
-func getHoldDuration(limiter *rate.Limiter, now time.Time) time.Duration {
-	heldTokenCount := min(max(limiter.Burst()/5, 1), maxHeldTokenCount)
-	if limiter.TokensAt(now) >= float64(heldTokenCount) {
+func (l *ruleLimiter) getHoldDuration(now time.Time, share *serviceShare) time.Duration {
+	heldTokenCount := min(max(int(l.getShareBurst())/5, 1), maxHeldTokenCount)
+	if l.countTokens(now, share) >= float64(heldTokenCount) {
 		return 0
 	}
-	tokenInterval := time.Duration(float64(time.Second) / float64(limiter.Limit()))
+	tokenInterval := time.Duration(float64(len(l.shares)) * float64(time.Second) / float64(l.total.Limit()))
 	return min(max(tokenInterval, minHoldDuration), maxHoldDuration)
 }
 
@@ -44,6 +42,12 @@ func (skipped *skippedMatches) removeSent() {
 	} else {
 		skipped.held = skipped.held[heldIndex:]
 	}
+}
+
+func (d *Dispatcher) carriesWeight(skipped *skippedMatches) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return skipped.carriedCount > 0
 }
 
 // addSkippedMatch records a match that exceeds max_per_second.
