@@ -22,6 +22,9 @@ const ThirdReleaseCommit = "f6c4e165735e53966c78d0bb7401c80013f267cd"
 // FourthReleaseCommit is the last release with version 3 of the agent protocol.
 const FourthReleaseCommit = "f4a6dafb89fcdc614a08f0bf3029d7a9dbd69175"
 
+// FifthReleaseCommit is the first release with the coverage log and with deferral.
+const FifthReleaseCommit = "06ffaf852f5ebc792a088a9bfff5e4c0553f96e7"
+
 // Release is the source tree and the executable of a commit. All tests share them and must not modify them.
 type Release struct {
 	SourceDirectory string

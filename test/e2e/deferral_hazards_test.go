@@ -79,8 +79,13 @@ func deferInBulk(t *testing.T, provider *sdk.Provider, count int, writeSpans fun
 	return ids
 }
 
-// requireAllComplete expects spanCounts[i] spans on agent i, and promotes no trace.
+// requireAllComplete expects spanCounts[i] spans on agent i.
 func (f backlogFleet) requireAllComplete(t *testing.T, ids []client.TraceID, spanCounts ...int) {
+	f.forEachFinishedTrace(t, ids, func(trace *client.Trace) { require.NoError(t, checkComplete(trace, spanCounts...)) })
+}
+
+// forEachFinishedTrace waits for the status of each trace, and promotes none.
+func (f backlogFleet) forEachFinishedTrace(t *testing.T, ids []client.TraceID, visit func(*client.Trace)) {
 	for batch := range slices.Chunk(ids, 1000) {
 		var traces []*client.Trace
 		testutil.WaitUntil(t, "the traces have a status", func() bool {
@@ -89,7 +94,7 @@ func (f backlogFleet) requireAllComplete(t *testing.T, ids []client.TraceID, spa
 			return err == nil && !slices.ContainsFunc(traces, func(trace *client.Trace) bool { return trace.Status == client.StatusCollecting })
 		})
 		for _, trace := range traces {
-			require.NoError(t, checkComplete(trace, spanCounts...))
+			visit(trace)
 		}
 	}
 }

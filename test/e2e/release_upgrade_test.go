@@ -14,6 +14,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/localcluster/testserver"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 	"github.com/dalmora-pay/retrace/sdk/retracehttp"
 )
@@ -27,9 +28,9 @@ type releasedFleet struct {
 	gate    chan string
 }
 
-func startReleasedFleet(t *testing.T) releasedFleet {
-	serviceBinary := testutil.BuildWithRelease(t, "testdata/releasedservice")
-	cluster := startCluster(t, localcluster.Options{Binary: testutil.GetRelease(t).Binary, HostNames: localcluster.GetHostNames(4)})
+func startReleasedFleet(t *testing.T, commit string) releasedFleet {
+	serviceBinary := testutil.BuildWithReleaseAt(t, commit, "testdata/releasedservice")
+	cluster := startCluster(t, localcluster.Options{Binary: testutil.GetReleaseAt(t, commit).Binary, HostNames: localcluster.GetHostNames(4)})
 	gate := make(chan string)
 	gateURL := startHTTPService(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		for range 2 {
@@ -90,23 +91,64 @@ func requireOnlyUnverified(t *testing.T, trace *client.Trace, allowed ...string)
 
 func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 	t.Parallel()
-	fleet := startReleasedFleet(t)
+	for _, commit := range []string{
+		testutil.ReleaseCommit, testutil.SecondReleaseCommit, testutil.ThirdReleaseCommit, testutil.FourthReleaseCommit, testutil.FifthReleaseCommit,
+	} {
+		t.Run(commit[:7], func(t *testing.T) {
+			t.Parallel()
+			checkUpgradeFromRelease(t, commit)
+		})
+	}
+}
+
+// requireFoundByQuery searches by a value that no release was told to index.
+func requireFoundByQuery(t *testing.T, coordinator *localcluster.Node, expected *client.Trace) {
+	var page client.Page
+	testutil.WaitForSuccess(t, func() (err error) {
+		page, err = coordinator.Client.ListTraces(t.Context(), client.Query{TraceQL: `{ name = "root" }`, Status: expected.Status, Gap: "none"})
+		return err
+	})
+	require.Len(t, page.Traces, 1)
+	require.Equal(t, expected.TraceID, page.Traces[0].TraceID)
+}
+
+func requireReleasedBackupOpens(t *testing.T, directory string, stored ...*client.Trace) {
+	restored := startCluster(t, localcluster.Options{Coordinators: 1, Shards: 1, HostNames: []string{}}).Coordinators[0]
+	requireAdminSuccess(t, restored, "restore", directory)
+	for _, expected := range stored {
+		requireSameTrace(t, expected, waitForTrace(t, restored, expected.TraceID))
+	}
+}
+
+func requireSameTrace(t *testing.T, expected, actual *client.Trace) {
+	t.Helper()
+	require.Equal(t, []string{client.StatusComplete, "none"}, []string{actual.Status, actual.Gap})
+	require.Equal(t, expected.Hosts, actual.Hosts)
+	require.JSONEq(t, string(expected.ResourceSpans), string(actual.ResourceSpans))
+	require.Equal(t, expected.Triggers, actual.Triggers)
+}
+
+func checkUpgradeFromRelease(t *testing.T, commit string) {
+	fleet := startReleasedFleet(t, commit)
 	exact := waitForTrace(t, fleet.Coordinators[0], fleet.callFront(t, "trigger&call="+fleet.backURL))
 	inferredID := newTraceID()
 	fleet.exportSpans(t, 3, inferredID, testSpan{name: "root", id: 1})
 	inferred := fleet.readFirstStatus(t, 3, inferredID)
+	if commit != testutil.ReleaseCommit { // It has no backups.
+		directory := t.TempDir()
+		output, err := exec.Command(testutil.GetReleaseAt(t, commit).Binary, "admin", "backup", directory, "--url", fleet.Coordinators[0].APIURL).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		requireReleasedBackupOpens(t, directory, exact, inferred)
+	}
 	pendingID := fleet.killCoordinatorsDuringRequest(t)
 	bufferedID := fleet.callFront(t, "call="+fleet.backURL)
 
 	restartNodes(t, retraceBinary, slices.Concat(fleet.Coordinators, fleet.Agents)...)
 
 	for _, expected := range []*client.Trace{exact, inferred} {
-		actual := waitForTrace(t, fleet.Coordinators[1], expected.TraceID)
-		require.Equal(t, client.StatusComplete, actual.Status)
-		require.Equal(t, expected.Hosts, actual.Hosts)
-		require.JSONEq(t, string(expected.ResourceSpans), string(actual.ResourceSpans))
-		require.Equal(t, expected.Triggers, actual.Triggers)
+		requireSameTrace(t, expected, waitForTrace(t, fleet.Coordinators[1], expected.TraceID))
 	}
+	requireFoundByQuery(t, fleet.Coordinators[2], inferred)
 	// Each host may have missed exports during its restart. A released agent kept no fingerprints of what it overwrote.
 	triggerTrace(t, fleet.Agents[0], bufferedID, "slow")
 	fleet.waitUntilWhole(t, pendingID, 4)
@@ -127,4 +169,26 @@ func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 	require.NoError(t, err)
 	toReleasedID := sendTracedRequest(t, caller, retracehttp.NewTransport(caller, &http.Transport{}), backURL)
 	require.NoError(t, checkComplete(fleet.readFirstStatus(t, 2, toReleasedID), 0, 1, 2))
+}
+
+func TestUpgradeKeepsTheBacklog(t *testing.T) {
+	t.Parallel()
+	options := localcluster.Options{Binary: testutil.GetReleaseAt(t, testutil.FifthReleaseCommit).Binary}
+	fleet := startBacklogFleetWithOptions(t, testserver.StartS3(t).EndpointURL(), options)
+	provider := connectLibrary(t, fleet.Agents[1])
+	ids := deferInBulk(t, provider, 10_000, func(id client.TraceID) { // They exceed the memory for pins.
+		visit := provider.StartRootVisit(id)
+		writeNamedSpan(t, &visit, id, strings.Repeat(id.String(), 20))
+		visit.End()
+	})
+	fleet.overwriteSummaries(t, 1)
+	fleet.Coordinators[0].Kill()
+	fleet.resumeWrites()
+	restartNodes(t, retraceBinary, slices.Concat(fleet.Coordinators, fleet.Agents)...)
+	fleet.forEachFinishedTrace(t, ids, func(trace *client.Trace) {
+		require.Equal(t, map[string]int{"agent-1": 1}, getSpanCounts(trace))
+		require.Equal(t, "none", trace.Gap)
+		requireOnlyUnverified(t, trace, "agent-0 spans_dropped", "agent-1 spans_dropped", "agent-2 spans_dropped") // The period lasts until the grant.
+	})
+	fleet.waitForNoPins(t)
 }

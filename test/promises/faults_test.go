@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"math/rand/v2"
@@ -40,6 +41,7 @@ var (
 	coordinatorCPUs    = flag.String("coordinator-cpus", "", "restrict the coordinators to these CPUs")
 	serviceLanguages   = flag.String("services", "go", "the services that are killed and stopped: some of go, python, node and java, with commas")
 	binaryPath         = flag.String("binary", "", "test this retrace executable instead of building one")
+	initialBinaryPath  = flag.String("initial-binary", "", "start with this earlier retrace executable, and restart all nodes with the tested one halfway; select no other fault")
 	outputDirectory    = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
 )
 
@@ -195,6 +197,17 @@ func delaySyncs(t *testing.T, node *localcluster.Node, duration time.Duration) {
 	}
 }
 
+// replaceBinary stops all nodes and starts them again, as CHANGELOG.md describes for an upgrade.
+func replaceBinary(t *testing.T, nodes []*localcluster.Node, previousPath, path string) {
+	for _, node := range nodes {
+		node.Stop()
+	}
+	for _, node := range nodes {
+		node.Command[slices.Index(node.Command, previousPath)] = path
+		assert.NoError(t, node.Start())
+	}
+}
+
 // saveRecord replaces a record, so that "promises check" needs no flag to repeat the verdict.
 func saveRecord(t *testing.T, path string, events []event) {
 	record, err := createRecord(path)
@@ -230,7 +243,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	defer exportListener.Close()
 	binary := buildBinary(t)
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
-		Binary: binary, DataDirectory: directory, HostNames: localcluster.GetHostNames(5),
+		Binary: cmp.Or(*initialBinaryPath, binary), DataDirectory: directory, HostNames: localcluster.GetHostNames(5),
 		BufferBytes: *bufferBytes, Coordinators: *coordinatorCount, Partitionable: true, StallableDisks: *syncDelay > 0, CoordinatorCPUList: *coordinatorCPUs,
 		CoordinatorFlags: []string{"--export-endpoint=http://" + exportListener.Addr().String()},
 	})
@@ -260,6 +273,12 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	injectors.Go(func() { injectServiceFaults(t, rand.New(rand.NewPCG(*faultSeed, 2)), config.services, config.duration) })
 	for _, node := range cluster.Coordinators {
 		injectors.Go(func() { delaySyncs(t, node, config.duration) })
+	}
+	if *initialBinaryPath != "" {
+		injectors.Go(func() {
+			time.Sleep(config.duration / 2)
+			replaceBinary(t, slices.Concat(cluster.Coordinators, cluster.Agents), *initialBinaryPath, binary)
+		})
 	}
 	var backups []backup
 	injectors.Go(func() {

@@ -76,6 +76,9 @@ func (c *client) searchFinalTraces(ctx context.Context) {
 	for index := range len(filters) * searchVariantCount {
 		for ; ; time.Sleep(probeInterval) {
 			search, parameters := buildSearch(filters[index/searchVariantCount], index)
+			if c.stormPerSecond > 0 && !search.NeedsSpan {
+				break // Its pages would have the whole storm.
+			}
 			c.runSearch(ctx, c.getCoordinatorURL(index), search, parameters, func(traceID string) bool { return c.isRequest[traceID] })
 			if search.Status == http.StatusOK || c.isPastDrain() {
 				c.record.appendEvent(event{Search: search})
