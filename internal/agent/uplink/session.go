@@ -26,13 +26,21 @@ func (s session) isOpenLocked() bool {
 	return s.connection != nil && s.connection.ctx.Err() == nil && slices.Contains(s.connection.channels, s.channel)
 }
 
-// send leaves Paced messages to the next answer during a storm, which saves a frame. A host with many of them sends its own frames,
-// because its answers are the slowest and its triggers the most.
 func (s session) send(priority wire.Priority, messages []byte) {
+	wire.Channel{Conn: s.connection.conn, ID: s.channel}.Send(s.adjustPriority(priority), messages)
+}
+
+func (s session) sendTrigger(priority wire.Priority, message []byte) {
+	wire.Channel{Conn: s.connection.conn, ID: s.channel}.SendAhead(s.adjustPriority(priority), message)
+}
+
+// adjustPriority leaves Paced messages to the next answer during a storm, which saves a frame. A host with many of them sends its own
+// frames, because its answers are the slowest and its triggers the most.
+func (s session) adjustPriority(priority wire.Priority) wire.Priority {
 	if priority == wire.Paced && !s.connection.stormFrameAt.IsZero() && !s.connection.conn.IsBusy() {
-		priority = wire.Lazy
+		return wire.Lazy
 	}
-	wire.Channel{Conn: s.connection.conn, ID: s.channel}.Send(priority, messages)
+	return priority
 }
 
 // gatewayPreference orders the connections as gateways. Lower values are better, and earlier fields decide.
@@ -133,6 +141,7 @@ func (u *Uplink) attachSessionsLocked(c *connection, sessions map[string]session
 		c.deferredFetches = slices.DeleteFunc(c.deferredFetches, func(fetch deferredFetch) bool { return !slices.Contains(channels, fetch.channel) })
 		u.attachSequence++
 		c.conn.Send(wire.Immediate, wire.AppendAttach(nil, &wire.Attach{Sequence: u.attachSequence, Channels: channels}))
+		c.conn.AddBarrier()
 	}
 }
 

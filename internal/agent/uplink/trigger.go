@@ -102,7 +102,7 @@ func (u *Uplink) sendTriggerLocked(index uint32) {
 	if u.getStreamLocked(t.traceID).refusedName == source.name {
 		priority = wire.Lazy
 	}
-	target.leader.send(priority, u.message)
+	target.leader.sendTrigger(priority, u.message)
 }
 
 func (u *Uplink) handleResultLocked(result *model.TriggerResult) {

@@ -62,10 +62,15 @@ func (l *link) openTunnel(agent *wire.Conn, handshake []byte) tunnel {
 	l.agents[l.lastChannelID] = agent
 	opened := tunnel{l, wire.Channel{Conn: l.conn, ID: l.lastChannelID}}
 	opened.channel.Send(wire.Paced, handshake)
+	l.conn.AddBarrier()
 	return opened
 }
 
 func (t tunnel) send(priority wire.Priority, messages []byte) {
+	if wire.HasOnlyTriggers(messages) {
+		t.channel.SendAhead(priority, messages)
+		return
+	}
 	if priority != wire.Bulk && len(messages) > 2*congestedCredit && t.link.conn.GetQueuedBytes() > overflowingLinkBytes {
 		messages = wire.RemoveReportData(messages)
 	}

@@ -63,6 +63,7 @@ type Conn struct {
 
 	queueMutex    sync.Mutex
 	control, bulk frameQueue
+	ahead         overtakingQueue
 	scheduled     Priority // The most urgent priority for which the writer is due to run, or Bulk if there is none.
 	pacer         pacing.Pacer
 	writingSince  time.Time // Zero unless a write is in progress.
@@ -101,7 +102,18 @@ func (c *Conn) Send(priority Priority, messages []byte) {
 func (c *Conn) sendOnChannel(channel ChannelID, priority Priority, messages []byte) {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	if !c.enqueueLocked(channel, priority, messages) {
+	c.sendLocked(c.selectQueue(priority), channel, priority, messages)
+}
+
+func (c *Conn) selectQueue(priority Priority) *frameQueue {
+	if priority == Bulk {
+		return &c.bulk
+	}
+	return &c.control
+}
+
+func (c *Conn) sendLocked(queue *frameQueue, channel ChannelID, priority Priority, messages []byte) {
+	if !c.enqueueLocked(queue, channel, priority, messages) {
 		return
 	}
 	if priority == Paced || priority == Lazy {
@@ -120,7 +132,7 @@ func (c *Conn) SendInline(messages []byte) {
 	defer c.writeLock.Release(1)
 	c.queueMutex.Lock()
 	c.countPacedLocked(messages)
-	c.enqueueLocked(DirectChannel, Immediate, messages)
+	c.enqueueLocked(&c.control, DirectChannel, Immediate, messages)
 	c.queueMutex.Unlock()
 	c.writeFramesLocked()
 }
@@ -145,7 +157,11 @@ func (c *Conn) IsBusy() bool {
 func (c *Conn) GetQueuedBytes() int {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	return c.control.byteCount + c.bulk.byteCount
+	return c.countQueuedBytesLocked()
+}
+
+func (c *Conn) countQueuedBytesLocked() int {
+	return c.ahead.byteCount + c.control.byteCount + c.bulk.byteCount
 }
 
 // GetBlockedBytes is GetQueuedBytes once a write has lasted for blockedWriteTime. It is zero while messages only wait for their
@@ -156,22 +172,19 @@ func (c *Conn) GetBlockedBytes() int {
 	if c.writingSince.IsZero() || time.Since(c.writingSince) < blockedWriteTime {
 		return 0
 	}
-	return c.control.byteCount + c.bulk.byteCount
+	return c.countQueuedBytesLocked()
 }
 
-func (c *Conn) enqueueLocked(channel ChannelID, priority Priority, messages []byte) bool {
+func (c *Conn) enqueueLocked(queue *frameQueue, channel ChannelID, priority Priority, messages []byte) bool {
 	maxBytes := messageHeaderBytes + envelopeHeaderBytes + len(messages)
 	switch {
 	case len(messages) == 0:
 		return false
-	case c.control.byteCount+maxBytes > MaxFrameBytes || c.control.byteCount+c.bulk.byteCount+maxBytes > c.options.MaxQueuedBytes:
+	case c.control.byteCount+maxBytes > MaxFrameBytes || c.countQueuedBytesLocked()+maxBytes > c.options.MaxQueuedBytes:
 		c.Abort()
 		return false
-	case priority == Bulk:
-		c.bulk.appendMessages(channel, priority, messages)
-	default:
-		c.control.appendMessages(channel, priority, messages)
 	}
+	queue.appendMessages(channel, priority, messages)
 	return true
 }
 
@@ -225,19 +238,27 @@ func (c *Conn) writeFramesLocked() {
 	c.writing = c.takeFrames(c.writing[:0])
 	defer c.finishWrite()
 	for index, frame := range c.writing {
-		if _, err := c.socket.Write(frame.Bytes); err != nil {
-			c.Abort()
+		for _, overtaking := range c.takeOvertakingFrames() {
+			c.writeFrame(overtaking)
 		}
-		c.options.Traffic.countSentFrame(len(frame.Bytes))
-		frame.Release()
+		c.writeFrame(frame)
 		c.writing[index] = nil
 	}
+}
+
+func (c *Conn) writeFrame(frame *bufferpool.Buffer) {
+	if _, err := c.socket.Write(frame.Bytes); err != nil {
+		c.Abort()
+	}
+	c.options.Traffic.countSentFrame(len(frame.Bytes))
+	frame.Release()
 }
 
 func (c *Conn) finishWrite() {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
 	c.writingSince = time.Time{}
+	c.ahead.finishWrite()
 }
 
 func (c *Conn) takeFrames(frames []*bufferpool.Buffer) []*bufferpool.Buffer {
@@ -248,6 +269,8 @@ func (c *Conn) takeFrames(frames []*bufferpool.Buffer) []*bufferpool.Buffer {
 	}
 	c.scheduled = Bulk
 	c.writingSince = time.Now()
+	c.ahead.startWrite(c.control.byteCount)
+	frames = c.ahead.takeFrames(frames, len(c.ahead.frames))
 	frames = c.bulk.takeFrames(c.control.takeFrames(frames, len(c.control.frames)), min(len(c.bulk.frames), 1))
 	if len(c.bulk.frames) > 0 {
 		c.scheduleLocked(Bulk)

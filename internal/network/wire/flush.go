@@ -5,7 +5,7 @@ package wire
 func (c *Conn) Enqueue(messages []byte) {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	c.enqueueLocked(DirectChannel, Immediate, messages)
+	c.enqueueLocked(&c.control, DirectChannel, Immediate, messages)
 }
 
 // WakeWriter makes the writer send the queue at once. It never blocks.
