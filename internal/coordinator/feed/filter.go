@@ -39,7 +39,7 @@ func (f *keyFilter) isFull() bool { return f.keyCount >= keysPerWord*len(f.words
 
 // buildFilter returns a half-full filter of the keys up to position.
 func (l *Log) buildFilter(position uint64) keyFilter {
-	keys, deferredKeys, _ := l.getAllKeys(0, position, math.MaxInt)
+	keys, deferredKeys, _ := l.getAllKeys(0, 0, position, math.MaxInt)
 	keys = slices.Concat(keys, deferredKeys)
 	filter := keyFilter{words: make([]uint64, max(2*keys.Len()/keysPerWord, minFilterWords))}
 	for index := range keys.Len() {

@@ -87,11 +87,21 @@ func (l *Log) AppendDeferred(position uint64, now time.Duration, keys model.Feed
 	l.deferred.Store(deferred)
 }
 
-// getAllKeys is getKeys for both classes.
-func (l *Log) getAllKeys(from, to uint64, maxKeyCount int) (keys, deferredKeys model.FeedKeys, position uint64) {
+// hasDeferredKeys reports whether there is one after position from, up to position to.
+func (l *Log) hasDeferredKeys(from, to uint64) bool {
+	deferred := l.deferred.Load()
+	if deferred == nil {
+		return false
+	}
+	keys, _ := deferred.getKeys(from, to, 1)
+	return len(keys) > 0
+}
+
+// getAllKeys is getKeys for both classes. It omits the deferred keys up to position deferredFrom.
+func (l *Log) getAllKeys(from, deferredFrom, to uint64, maxKeyCount int) (keys, deferredKeys model.FeedKeys, position uint64) {
 	keys, position = l.getKeys(from, to, maxKeyCount)
 	if deferred := l.deferred.Load(); deferred != nil {
-		deferredKeys, position = deferred.getKeys(from, position, maxKeyCount)
+		deferredKeys, position = deferred.getKeys(max(from, deferredFrom), position, maxKeyCount)
 		keys, _ = l.getKeys(from, position, maxKeyCount)
 	}
 	return keys, deferredKeys, position

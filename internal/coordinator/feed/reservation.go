@@ -82,7 +82,7 @@ func (t *Tracker) repeatMissedRenewal(now time.Duration, host *Host) {
 		return
 	}
 	host.isRenewed = true
-	t.prepareSection(now, t.position, 1)
+	t.prepareSection(now, t.position, 0, 1)
 	t.section.Keys, t.section.IsReplay = t.renewal.all, false
 	t.sendToHost(now, host)
 }
@@ -97,7 +97,7 @@ func (t *Tracker) renewReservedKeys(now time.Duration) {
 		return
 	}
 	size := min(len(r.unsent), (t.getReservedKeyLimit()/renewalStepCount+1)*model.FeedKeyBytes)
-	t.prepareSection(now, t.position, 1)
+	t.prepareSection(now, t.position, 0, 1)
 	t.section.Keys, r.unsent = r.unsent[:size], r.unsent[size:]
 	t.broadcastSection(now)
 	r.sentAt = t.sentAt

@@ -14,7 +14,6 @@ package feed
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -28,9 +27,6 @@ const (
 	waitingInterval = 100 * time.Millisecond
 	// IdleInterval is that time otherwise.
 	IdleInterval = time.Second
-
-	maxReplayKeys = 1 << 15
-	replayBurst   = 100 * time.Millisecond
 )
 
 // Sender delivers sections, or ends the sessions that lose them. Its arguments are valid only during the call.
@@ -62,6 +58,7 @@ type Tracker struct {
 	sender  Sender
 	section model.Feed
 
+	electionPosition       uint64
 	sentPosition, position uint64
 	sentAt, keysSentAt     time.Duration // Of the last section for all hosts, and the last with keys.
 	sentTimes              sectionTimes
@@ -105,8 +102,8 @@ func NewTracker(now time.Duration, options Options, registrations []Registration
 	position := options.Log.GetPosition()
 	t := &Tracker{
 		options: options, filter: options.Log.buildFilter(position), sender: sender,
-		section:      model.Feed{FeedHeader: model.FeedHeader{Shard: options.Shard, Term: options.Term}},
-		sentPosition: position, position: position, sentAt: never, keysSentAt: never, watchStart: never,
+		section:          model.Feed{FeedHeader: model.FeedHeader{Shard: options.Shard, Term: options.Term}},
+		electionPosition: position, sentPosition: position, position: position, sentAt: never, keysSentAt: never, watchStart: never,
 		resyncEndsAt: now + maxResyncWait, renewal: renewal{startedAt: never, sentAt: never}, journal: newJournal(now, options.Coverage),
 		wasFeedEmpty: position == 0, firstDeferralAt: max(now, 1),
 		hostTable: hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey][]*Host{}},
@@ -193,7 +190,7 @@ func (t *Tracker) SendDueSections(now time.Duration, hasTraces bool) {
 	default:
 		return
 	}
-	t.prepareSection(now, t.sentPosition, math.MaxInt)
+	t.prepareSection(now, t.sentPosition, 0, math.MaxInt)
 	t.broadcastSection(now)
 	t.renewReservedKeys(now)
 }
@@ -214,40 +211,13 @@ func (t *Tracker) forEachCursor(update func(*cursor)) {
 	}
 }
 
-func (t *Tracker) prepareSection(now time.Duration, from uint64, maxKeyCount int) {
+func (t *Tracker) prepareSection(now time.Duration, from, deferredFrom uint64, maxKeyCount int) {
 	section := &t.section
 	section.From, section.Time = from, 0
-	if section.Keys, section.DeferredKeys, section.To = t.options.Log.getAllKeys(from, t.position, maxKeyCount); section.To == t.position {
+	if section.Keys, section.DeferredKeys, section.To = t.options.Log.getAllKeys(from, deferredFrom, t.position, maxKeyCount); section.To == t.position {
 		t.lastSectionTime = t.GetNextSectionTime(now)
 		section.Time = t.lastSectionTime
 	}
-}
-
-func (t *Tracker) queueReplay(host *Host) {
-	if host.isSynced = false; !host.isReplayQueued {
-		host.isReplayQueued, t.replayQueue = true, append(t.replayQueue, host)
-	}
-}
-
-func (t *Tracker) sendReplays(now time.Duration) {
-	sentCount := 0
-	for ; sentCount < len(t.replayQueue) && t.replaysSentAt < now+replayBurst; sentCount++ {
-		host := t.replayQueue[sentCount]
-		if host.isReplayQueued = false; host.gateway != nil {
-			t.recordDiscardedKeys(host)
-			t.repeatMissedRenewal(now, host)
-			t.prepareSection(now, host.position, maxReplayKeys)
-			t.section.IsReplay = true
-			t.sendToHost(now, host)
-		}
-	}
-	t.replayQueue = slices.Delete(t.replayQueue, 0, sentCount)
-}
-
-func (t *Tracker) sendToHost(now time.Duration, host *Host) {
-	byteCount := len(t.section.Keys) + len(t.section.DeferredKeys)
-	t.replaysSentAt = max(t.replaysSentAt, now) + time.Duration(byteCount)*time.Second/time.Duration(t.options.ReplayBytesPerSecond)
-	t.sender.SendReplay(host, &t.section)
 }
 
 // HandleAck records what a host's own ack says. It arrived on the current session, and the caller has handled its matches.
@@ -273,6 +243,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 	if t.handleRewind(host, ack); !ack.IsReplay || host.isSynced {
 		return
 	}
+	host.replay.recordPosition(ack)
 	if host.position = min(host.position, ack.Position); ack.From <= host.position {
 		host.position = ack.To
 	}
@@ -280,7 +251,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 		t.queueReplay(host)
 		return
 	}
-	host.isRenewed = false
+	host.isRenewed, host.replay = false, replayState{}
 	host.recordSilence(now)
 	if host.isInherited { // Its services are known from now on.
 		t.exceptions.discardUntil(host.getLatestLoss())

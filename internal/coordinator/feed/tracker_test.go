@@ -29,6 +29,8 @@ type trackerFixture struct {
 	nextAck      model.FeedAck
 	receivedKeys model.FeedKeys
 	isPaused     bool
+
+	receivedDeferredKeys model.FeedKeys
 }
 
 func newTrackerFixture() *trackerFixture {
@@ -76,6 +78,7 @@ func (f *trackerFixture) runFor(duration time.Duration) {
 func (f *trackerFixture) answerSection(section model.Feed) {
 	ack := f.nextAck
 	ack.FeedHeader, ack.Position, ack.HasCoverage, ack.WatchAge = section.FeedHeader, f.position, true, model.UnlimitedAge
+	f.receivedDeferredKeys = append(f.receivedDeferredKeys, section.DeferredKeys...)
 	if f.receivedKeys = append(f.receivedKeys, section.Keys...); f.position >= section.From {
 		f.position = section.To
 	}
