@@ -59,6 +59,9 @@ func (m *machine) runCoordinator(ctx context.Context) error {
 	faultErr := m.injectOwnFaults(ctx, node, runClock)
 	running.Wait()
 	m.record.addFile(fileTimeline, timeline)
+	for suffix, content := range m.record.Files { // The check may never end on a cluster that has failed.
+		faultErr = errors.Join(faultErr, os.MkdirAll(m.OutputDirectory, 0o755), os.WriteFile(filepath.Join(m.OutputDirectory, node.Name+"."+suffix), content, 0o644))
+	}
 	if _, err := m.exchange.ReadValue(ctx, valueChecked, 0); err != nil {
 		return fmt.Errorf("wait for the end of the check: %w", err)
 	}
