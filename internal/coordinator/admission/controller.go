@@ -75,6 +75,10 @@ type Backlog struct {
 	MemoryLoad float64
 	// HostLag is the time by which the hosts of most traces are behind the feed or their input.
 	HostLag time.Duration
+	// NetworkDelay is the time for which data queues between the node and its most congested peer.
+	NetworkDelay time.Duration
+	// AreMostHostsBehind says that a grant would bring few spans in time. The others would arrive later, with no credit.
+	AreMostHostsBehind bool
 	// LeaderCount is the number of shards that the node leads, and ProcessorCount that of its processors.
 	LeaderCount, ProcessorCount int
 	// MaxDeferral is the setting max_deferral.
@@ -92,6 +96,10 @@ type Controller struct {
 	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
 	bytesPerTrace float64
 
+	congestion congestion
+	// windowShare is the load at which the heaviest name is deferred.
+	windowShare float64
+
 	pacer         pacer
 	refusingUntil time.Duration // refusalTimeout after the last refusal.
 	refusalCause  string
@@ -102,7 +110,7 @@ type Controller struct {
 
 // NewController returns the Controller of a new leader.
 func NewController(now time.Duration, throughput Throughput, backlog Backlog) *Controller {
-	c := &Controller{storedRate: throughput.rate, pacer: pacer{meanPerSecond: throughput.rate.getPeakPerSecond(now), updatedAt: now}}
+	c := &Controller{updatedAt: now, storedRate: throughput.rate, pacer: pacer{meanPerSecond: throughput.rate.getPeakPerSecond(now), updatedAt: now}}
 	c.SetBacklog(now, backlog)
 	return c
 }
@@ -117,9 +125,10 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 	if now < nameShare.pressureExpiry {
 		pressure = max(pressure, nameShare.pressure)
 	}
-	maxLoad := 2 - c.shares.getRelativeUsage(nameShare)*(0.9+0.1*nameShare.getRelativeUsage(serviceShare))
-	isBurst := c.backlog.DeferredTraces == 0 && now >= c.refusingUntil && c.backlog.MemoryLoad < 1 && c.getWindowLoad() < burstLoad
-	isDeferred := c.getWindowLoad() >= maxLoad && !isBurst
+	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
+	maxLoad := 2 - weight
+	isBurst := c.backlog.DeferredTraces == 0 && now >= c.refusingUntil && c.backlog.MemoryLoad < 1 && c.getWindowLoad() < burstLoad*c.windowShare
+	isDeferred := c.getWindowLoad() >= maxLoad*math.Pow(c.windowShare, weight) && !isBurst
 	load, cause := c.findHighestLoad(pressure, isDeferred)
 	if load >= maxLoad {
 		c.refusalCause, c.refusingUntil = cause, now+refusalTimeout
@@ -142,15 +151,18 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 
 // CountGrantable returns how many deferred traces may be granted now, and how many if a reader or a host asks for them.
 func (c *Controller) CountGrantable() (backlogCount, promotedCount int) {
-	window, load := c.windowTraces, c.getWindowLoad()
+	window, load, share := c.windowTraces, c.getWindowLoad(), c.windowShare
+	if c.backlog.AreMostHostsBehind {
+		share = minWindowShare
+	}
 	if c.bytesPerTrace > 0 {
 		window = min(window, c.windowBytes/c.bytesPerTrace)
 	}
-	backlogCount = int(math.Ceil(min((1-load)*window, backlogShare*window-float64(c.backlog.GrantedTraces))))
+	backlogCount = int(math.Ceil(min((c.windowShare-load)*window, share*backlogShare*window-float64(c.backlog.GrantedTraces))))
 	if c.backlog.HostLag >= targetQueueDelay { // Pins come first on the hosts.
 		backlogCount = 0
 	}
-	return max(backlogCount, 0), max(int(math.Ceil((promotionLoad-load)*window)), 0)
+	return max(backlogCount, 0), max(int(math.Ceil((c.windowShare*promotionLoad-load)*window)), 0)
 }
 
 // GetDrainTime returns the expected time for the deferred traces.
@@ -180,7 +192,9 @@ func (c *Controller) RecordStored(now time.Duration, traceCount int, byteCount i
 // SetBacklog replaces the backlog with a measurement.
 func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 	backlog.LeaderCount = max(backlog.LeaderCount, 1)
-	c.backlog, c.updatedAt = backlog, now
+	backlog.HostLag = c.congestion.excuseLag(backlog.HostLag, backlog.NetworkDelay)
+	c.congestion.addDelay(backlog.NetworkDelay, now-c.updatedAt)
+	c.backlog, c.updatedAt, c.windowShare = backlog, now, c.congestion.getShare()
 	share := float64(min(cmp.Or(backlog.ProcessorCount, minWindowProcessors), minWindowProcessors)) / minWindowProcessors / float64(backlog.LeaderCount)
 	peakPerSecond := c.storedRate.getPeakPerSecond(now)
 	growth := min(1+lagGrowthPerSecond*backlog.HostLag.Seconds(), maxLagGrowth)
@@ -197,6 +211,9 @@ func (c *Controller) GetLoad() float64 {
 	load, _ := c.findHighestLoad(0, false)
 	return max(load, c.getWindowLoad())
 }
+
+// GetWindowShare returns the part of the window that congestion leaves to the heaviest name and the backlog.
+func (c *Controller) GetWindowShare() float64 { return c.windowShare }
 
 // GetRefusalCause returns the measure that caused the last refusal.
 func (c *Controller) GetRefusalCause() string { return c.refusalCause }

@@ -40,21 +40,23 @@ func (l *eventLoop) reportBacklog() {
 	backlog := admission.Backlog{
 		CreditedTraces: stats.CreditedTraces, GrantedTraces: stats.GrantedTraces, DeferredTraces: l.options.State.CountDeferred(),
 		Bytes: stats.UnfetchedBytes + l.segments.countBytes(), MemoryLoad: l.options.GetMemoryLoad(), HostLag: l.tracker.GetHostLag(),
+		NetworkDelay: l.options.Hub.GetWorstDelay(), AreMostHostsBehind: !l.tracker.AreMostHostsCurrent(),
 		LeaderCount: int(l.options.LeaderCount.Load()), ProcessorCount: budget.GetProcessorCount(), MaxDeferral: time.Duration(l.settings.MaxDeferral),
 	}
 	var backlogCount, promotedCount int
 	var drainTime time.Duration
+	var windowShare float64
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
 		backlog.CreditedTraces, backlog.UnstartedTriggers = backlog.CreditedTraces+l.intake.unstartedCredits, l.intake.unstartedCount
 		controller.RecordStored(now, l.engine.TakeReleasedCount(), l.storedBytes)
 		controller.SetBacklog(now, backlog)
-		l.load, drainTime = controller.GetLoad(), controller.GetDrainTime()
+		l.load, drainTime, windowShare = controller.GetLoad(), controller.GetDrainTime(), controller.GetWindowShare()
 		l.tracker.SetGrants(controller.GetGrants())
 		backlogCount, promotedCount = controller.CountGrantable()
 	})
 	l.engine.GrantTraces(backlogCount, promotedCount)
 	l.hasReportedBacklog = backlog.UnstartedTriggers+stats.ActiveTraces > 0
-	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), l.load, drainTime, backlog, stats)
+	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), l.load, windowShare, drainTime, backlog, stats)
 	l.options.Metrics.pinRequests.Add(float64(l.pinRequestCount))
 	l.options.Metrics.deferredTriggers.Add(float64(l.deferredCount))
 	l.pinRequestCount, l.deferredCount, l.storedBytes = 0, 0, 0

@@ -39,7 +39,8 @@ type Metrics struct {
 	nameCount atomic.Int64
 
 	deferredTriggers                                                                      prometheus.Counter
-	deferredTraces, drainTime                                                             *prometheus.GaugeVec
+	worstDelay                                                                            prometheus.Gauge
+	deferredTraces, drainTime, windowShare                                                *prometheus.GaugeVec
 	unstoredAnswers, reopened, pinRequests, storedBytes, feedKeys, replays, confirmedLoss prometheus.Counter
 	refusalCauses                                                                         *prometheus.CounterVec
 	revisions                                                                             [model.StatusIncomplete + 1]prometheus.Counter
@@ -72,6 +73,8 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		confirmedLoss:    newCounter("confirmed_loss_total", "Revisions in which a record proves the loss of spans."),
 		parkedTraces:     newShardGauge("parked_traces", "Stored traces that a led shard keeps in memory for their late spans."),
 		load:             newShardGauge("load_ratio", "Load of a led shard. The heaviest trigger name is deferred or refused from 1."),
+		windowShare:      newShardGauge("window_share_ratio", "Part of a led shard's window that congestion leaves to the heaviest trigger name and the backlog."),
+		worstDelay:       factory.NewGauge(prometheus.GaugeOpts{Name: "worst_link_delay_seconds", Help: "Time for which data queues between this node and its most congested peer."}),
 		activeTraces:     newShardGauge("active_traces", "Traces of a led shard with a trigger or a report that is not stored yet."),
 		hostLag:          newShardGauge("host_lag_seconds", "Time by which the hosts of most traces are behind the feed or their input."),
 		backlogBytes:     newShardGauge("backlog_bytes", "Pinned bytes that a led shard has not stored yet."),
@@ -154,8 +157,10 @@ func (m *Metrics) Collect(samples chan<- prometheus.Metric) {
 	}
 }
 
-func (m *Metrics) recordBacklog(shard string, load float64, drainTime time.Duration, backlog admission.Backlog, stats collect.Stats) {
+func (m *Metrics) recordBacklog(shard string, load, windowShare float64, drainTime time.Duration, backlog admission.Backlog, stats collect.Stats) {
 	m.load.WithLabelValues(shard).Set(load)
+	m.windowShare.WithLabelValues(shard).Set(windowShare)
+	m.worstDelay.Set(backlog.NetworkDelay.Seconds())
 	m.deferredTraces.WithLabelValues(shard).Set(float64(backlog.DeferredTraces))
 	m.drainTime.WithLabelValues(shard).Set(drainTime.Seconds())
 	m.activeTraces.WithLabelValues(shard).Set(float64(stats.ActiveTraces))
@@ -165,7 +170,7 @@ func (m *Metrics) recordBacklog(shard string, load float64, drainTime time.Durat
 }
 
 func (m *Metrics) removeShard(shard string) {
-	for _, gauge := range []*prometheus.GaugeVec{m.load, m.deferredTraces, m.drainTime, m.activeTraces, m.parkedTraces, m.backlogBytes, m.hostLag} {
+	for _, gauge := range []*prometheus.GaugeVec{m.load, m.windowShare, m.deferredTraces, m.drainTime, m.activeTraces, m.parkedTraces, m.backlogBytes, m.hostLag} {
 		gauge.DeleteLabelValues(shard)
 	}
 }

@@ -80,14 +80,18 @@ func measureSchedulingDelay(dueAt time.Time) time.Duration {
 // probeLinksLocked sends a probe or a keepalive on each link, and reports whether the node's health has changed.
 func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) (hasChanged bool) {
 	paths, probe := make([]*health.Path, 0, len(h.links)), wire.AppendProbe(nil, h.GetNetworkDelay())
+	var worstDelay time.Duration
 	for _, l := range h.links {
-		l.path.IsPeerSlow = l.target.Slow
+		if l.path.IsPeerSlow = l.target.Slow; !l.target.Slow && l.silentTickCount < silentLinkTicks {
+			worstDelay = max(worstDelay, l.path.GetExternalDelay())
+		}
 		if paths = append(paths, l.path); l.prober.takeSample(l.path, schedulingDelay) {
 			l.conn.Send(wire.Immediate, probe)
 		} else {
 			l.conn.Send(wire.Paced, keepalive)
 		}
 	}
+	h.worstDelay.Store(int64(worstDelay))
 	wasSlow := h.health.IsSlow()
 	h.health.Update(paths, h.isSaturated.Load(), h.clock.GetTick())
 	h.networkDelay.Store(int64(h.health.GetDelay()))
@@ -96,6 +100,10 @@ func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) 
 
 // GetNetworkDelay returns the median, over this node's links, of the round trip above its usual value.
 func (h *Hub) GetNetworkDelay() time.Duration { return time.Duration(h.networkDelay.Load()) }
+
+// GetWorstDelay returns the highest delay of a link, without this node's own time. It ignores the peers that carry no traffic: those that
+// are silent, or have shed their work.
+func (h *Hub) GetWorstDelay() time.Duration { return time.Duration(h.worstDelay.Load()) }
 
 // SetSaturated says whether the node is so short of processor time that its round trips say nothing about its network.
 func (h *Hub) SetSaturated(isSaturated bool) { h.isSaturated.Store(isSaturated) }

@@ -82,7 +82,8 @@ func (p *Path) getDelay() time.Duration {
 	return max(slices.Min(p.recent[:])-slices.Min(p.baselines[:]), 0)
 }
 
-func (p *Path) getExternalDelay() time.Duration {
+// GetExternalDelay is the recent delay without the time that the probes waited for the node itself.
+func (p *Path) GetExternalDelay() time.Duration {
 	return slices.Min(p.external[:]) - slices.Min(p.baselines[:])
 }
 
@@ -125,7 +126,7 @@ func (m *Monitor) Update(paths []*Path, isSaturated bool, tick time.Duration) {
 	if threshold = max(threshold, slowRatio*peerDelays[(len(paths)-1)/2]); !m.isSlow {
 		threshold = max(threshold, peerDelays[len(paths)-maxSlowCount])
 	}
-	externalDelay := getLowerMedian(paths, (*Path).getExternalDelay)
+	externalDelay := getLowerMedian(paths, (*Path).GetExternalDelay)
 	if m.suspectCount, m.delaySum = m.suspectCount+1, m.delaySum+externalDelay; isSaturated || externalDelay < threshold {
 		m.suspectCount, m.delaySum = 0, 0
 	} else if m.suspectCount >= confirmationCount && (m.isSlow || m.delaySum >= min(delaySumTicks*tick, maxDelaySum)) {
