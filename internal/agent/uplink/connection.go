@@ -55,7 +55,8 @@ type connection struct {
 	inputBacklog  time.Duration // The age, when the frame arrived, of the oldest input that is not in the buffer.
 	feed          model.Feed
 	batch         model.FeedBatch
-	dataLimit     int // The size up to which answers may grow by span data.
+	dataLimit     int  // The size up to which answers may grow by span data.
+	isCongested   bool // The writer has exceeded maxWriterWait, and has not caught up since.
 	pinRequest    model.PinRequest
 	release       model.Release
 }
@@ -131,7 +132,9 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	c.isAnswerDue = false
 	previousFrameAt := c.lastFrameAt
 	backlogLimit = u.getBacklogLimitLocked()
-	c.unansweredHeartbeats, c.lastFrameAt, c.dataLimit = 0, now, backlogLimit-c.conn.GetQueuedBytes()
+	queuedBytes := c.conn.GetQueuedBytes()
+	c.unansweredHeartbeats, c.lastFrameAt, c.dataLimit = 0, now, backlogLimit-queuedBytes
+	c.isCongested = c.isCongested && queuedBytes >= maxAnswerBytes
 	u.prefetchIDs = u.prefetchIDs[:0]
 	for _, message := range wire.ChannelMessages(frame) {
 		if accessesPin(message.Type) {

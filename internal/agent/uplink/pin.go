@@ -8,6 +8,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
 )
 
 const (
@@ -17,8 +18,10 @@ const (
 	stallFactor     = 3
 	// backlogPollInterval is the period at which a congested connection checks its send queue.
 	backlogPollInterval = time.Millisecond
-	maxAnswerBytes      = 16 << 10
-	maxDeferredFetches  = 1 << 16
+	// maxWriterWait is the time for which a frame holds the buffer while it waits for the writer. A fetch would take longer.
+	maxWriterWait      = pacing.Period
+	maxAnswerBytes     = 16 << 10
+	maxDeferredFetches = 1 << 16
 )
 
 func (u *Uplink) getBacklogLimitLocked() int {
@@ -39,6 +42,24 @@ func (c *connection) waitForBacklog(maxBytes int) {
 
 // countFreeBytes returns the size by which the answers to the current frame may grow through span data.
 func (c *connection) countFreeBytes() int { return max(c.dataLimit-c.enqueuedBytes-len(c.answers), 0) }
+
+// renewDataLimitLocked lets the writer take the answers so far, because one export of a stock SDK can update more pins than the
+// queue holds. It returns false if the connection is congested.
+func (c *connection) renewDataLimitLocked() bool {
+	if c.isCongested {
+		return false
+	}
+	c.enqueueAnswersLocked()
+	c.conn.WakeWriter()
+	for deadline := time.Now().Add(maxWriterWait); c.conn.GetQueuedBytes() > 0; time.Sleep(backlogPollInterval) {
+		if time.Now().After(deadline) {
+			c.isCongested = true
+			return false
+		}
+	}
+	c.dataLimit = c.enqueuedBytes + c.uplink.getBacklogLimitLocked()
+	return true
+}
 
 func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinRequest) error {
 	u := c.uplink
@@ -117,7 +138,7 @@ func (u *Uplink) sendUpdateLocked(report *model.Report) {
 	u.metrics.updates.Inc()
 	c, data := target.leader.connection, report.Data
 	if c == u.answering {
-		if c.countFreeBytes() == 0 {
+		if c.countFreeBytes() == 0 && !c.renewDataLimitLocked() {
 			report.Data = nil
 		}
 		c.appendReportLocked(target.leader.channel, report)
