@@ -12,7 +12,13 @@ import (
 type hostTable struct {
 	hosts     []*Host // By Host.Index. An unused element is nil.
 	byKey     map[model.HostKey]*Host
-	byAddress map[model.HostKey][]*Host // Without the hosts that have left.
+	byAddress map[model.HostKey]addressOwners // Without the hosts that have left.
+}
+
+// addressOwners summarizes the hosts that have an address. A whole fleet can share one, such as that of a container bridge.
+type addressOwners struct {
+	count    int
+	indexSum int // Of Host.Index, which names a sole owner.
 }
 
 // SetHost adds a host or replaces its registration.
@@ -31,7 +37,7 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 	} else if host.HasLeft {
 		host.dueSince = min(host.dueSince, now)
 	}
-	t.removeAddresses(host)
+	t.countAddresses(host, -1)
 	if registration.IsUnregistered && !host.IsUnregistered {
 		t.history.hasChanged, t.history.hasJoin = true, true
 	}
@@ -40,11 +46,8 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 		if !hadLeft {
 			t.journal.openDeparture(now, host)
 		}
-	} else {
-		for _, address := range registration.Addresses {
-			t.byAddress[address] = append(t.byAddress[address], host)
-		}
 	}
+	t.countAddresses(host, 1)
 	t.stopFollowing(host)
 	if hasNewLoss {
 		t.logLosses(host, host.bufferFloor)
@@ -58,7 +61,9 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 
 func (t *Tracker) addHost(now time.Duration, name string) *Host {
 	former, host := t.FindKnownHost(model.HashHostName(name)), newHost(name)
-	if host.Index = 1 + slices.Index(t.hosts[1:], nil); host.Index == 0 {
+	if hasUnusedIndex := len(t.byKey)+1 < len(t.hosts); hasUnusedIndex {
+		host.Index = 1 + slices.Index(t.hosts[1:], nil)
+	} else {
 		host.Index, t.hosts = len(t.hosts), append(t.hosts, nil)
 	}
 	t.hosts[host.Index], t.byKey[host.Key] = host, host
@@ -73,16 +78,22 @@ func (t *Tracker) addHost(now time.Duration, name string) *Host {
 // RemoveHost removes a host that the registry has forgotten. Its exceptions remain.
 func (t *Tracker) RemoveHost(now time.Duration, host *Host) {
 	t.CloseSession(host)
-	t.removeAddresses(host)
+	t.countAddresses(host, -1)
 	delete(t.byKey, host.Key)
 	t.hosts[host.Index], host.Index = nil, 0
 	t.addFormerHost(now, host)
 	t.closeDeparture(host)
 }
 
-func (t *hostTable) removeAddresses(host *Host) {
+// countAddresses adds the host to the owners of its addresses if change is 1, and removes it if change is -1.
+func (t *hostTable) countAddresses(host *Host, change int) {
+	if host.HasLeft {
+		return
+	}
 	for _, address := range host.Addresses {
-		if t.byAddress[address] = slices.DeleteFunc(t.byAddress[address], func(other *Host) bool { return other == host }); len(t.byAddress[address]) == 0 {
+		owners := t.byAddress[address]
+		t.byAddress[address] = addressOwners{owners.count + change, owners.indexSum + change*host.Index}
+		if owners.count+change == 0 {
 			delete(t.byAddress, address)
 		}
 	}
@@ -93,8 +104,8 @@ func (t *hostTable) Resolve(key model.HostKey) *Host {
 	if !key.IsAddress() {
 		return t.byKey[key]
 	}
-	if owners := t.byAddress[key]; len(owners) == 1 {
-		return owners[0]
+	if owners := t.byAddress[key]; owners.count == 1 {
+		return t.hosts[owners.indexSum]
 	}
 	return nil
 }

@@ -106,7 +106,7 @@ func NewTracker(now time.Duration, options Options, registrations []Registration
 		electionPosition: position, sentPosition: position, position: position, sentAt: never, keysSentAt: never, watchStart: never,
 		resyncEndsAt: now + maxResyncWait, renewal: renewal{startedAt: never, sentAt: never}, journal: newJournal(now, options.Coverage),
 		wasFeedEmpty: position == 0, firstDeferralAt: max(now, 1),
-		hostTable: hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey][]*Host{}},
+		hostTable: hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey]addressOwners{}},
 	}
 	t.journal.feedPosition = position
 	if handover, exists := options.Coverage.GetHandover(); exists {
