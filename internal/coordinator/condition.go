@@ -28,6 +28,7 @@ func (n *Node) followCondition(ctx context.Context) {
 	for wait.ForChannelOrTimeout(ctx, n.hub.HealthChanged(), wait.GetAlignedDelay(conditionInterval)) {
 		utilization := meter.measureUtilization()
 		n.hub.SetSaturated(utilization >= saturatedUtilization)
+		n.cluster.SetTimeoutScales(n.hub.GetTimeoutScales())
 		n.paceIndexes(&pacer)
 		n.cluster.SetCondition(raftgroup.Condition{
 			SlowNetwork: n.hub.IsNodeSlow(n.cluster.GetSelf().Name),

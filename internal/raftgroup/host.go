@@ -56,17 +56,18 @@ type HostOptions struct {
 
 // Host is what the groups of one node share: streams, the tick and the disk reserve.
 type Host struct {
-	options    HostOptions
-	sender     *peerstream.Sender
-	reserve    *diskReserve
-	metrics    *metrics
-	condition  atomic.Pointer[Condition]
-	groups     sync.Map    // GroupKey to *Group.
-	replicas   sync.Map    // Raft ID to *replica. IDs are random, so a message needs no group or cluster ID.
-	needsTick  wait.Signal // A replica may need every tick on time.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	options       HostOptions
+	sender        *peerstream.Sender
+	reserve       *diskReserve
+	metrics       *metrics
+	condition     atomic.Pointer[Condition]
+	electionScale atomic.Uint64
+	groups        sync.Map    // GroupKey to *Group.
+	replicas      sync.Map    // Raft ID to *replica. IDs are random, so a message needs no group or cluster ID.
+	needsTick     wait.Signal // A replica may need every tick on time.
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
 }
 
 // NewHost creates the directories and starts the tick.
@@ -80,6 +81,7 @@ func NewHost(options HostOptions) (*Host, error) {
 	}
 	h := &Host{options: options, needsTick: wait.NewSignal()}
 	h.SetCondition(Condition{})
+	h.electionScale.Store(1)
 	h.reserve = &diskReserve{options.LogDirectory, cmp.Or(options.reserveBytes, defaultReserveBytes), options.Logger}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.metrics = newMetrics(options.Registry)
@@ -92,6 +94,12 @@ func NewHost(options HostOptions) (*Host, error) {
 	h.goroutines.Go(h.tickReplicas)
 	h.goroutines.Go(func() { h.reserve.maintain(h.ctx) })
 	return h, nil
+}
+
+// SetTimeoutScales sets the factors, of at least 1, by which a congested network lengthens the timeouts of elections and of streams.
+func (h *Host) SetTimeoutScales(election, stream int) {
+	h.electionScale.Store(uint64(election))
+	h.sender.SetTimeoutScale(stream)
 }
 
 // Close stops the host. Its groups must be closed first.

@@ -38,7 +38,7 @@ func (r *replica) scheduleCampaignLocked() {
 	if placement.getRank(leader.Name) < rank {
 		rank--
 	}
-	r.campaign = scheduledCampaign{term: r.term, tick: r.tickCount + 2 + uint64(rank)*campaignStaggerTicks}
+	r.campaign = scheduledCampaign{term: r.term, tick: r.tickCount + 2 + uint64(rank)*campaignStaggerTicks*r.host.electionScale.Load()}
 	r.forgetLeaderLocked(r.term)
 	r.dispatchLocked()
 }
@@ -61,12 +61,18 @@ func (r *replica) tickElectionLocked() {
 		_ = r.node.Campaign() // Never fails. A learner ignores it.
 	case r.leaderID == raft.None && r.campaign.term == r.term && r.tickCount < r.campaign.tick:
 		// Raft's own timeout must not start a campaign out of turn.
-	case r.role == raft.StateFollower && r.leaderID != raft.None && r.tickCount >= r.leaderHeardTick+electionTicks:
+	case r.role == raft.StateFollower && r.leaderID != raft.None && r.tickCount >= r.leaderHeardTick+r.getElectionTicksLocked():
 		r.scheduleCampaignLocked()
-	default:
+	case r.tickCount%r.host.electionScale.Load() == 0:
 		r.node.Tick()
 	}
+	// Raft's own heartbeats are as much rarer as its ticks, but a follower may have the usual timeout.
+	if r.role == raft.StateLeader && r.host.electionScale.Load() > 1 && r.tickCount%heartbeatTicks == 0 {
+		r.stepLocked(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+	}
 }
+
+func (r *replica) getElectionTicksLocked() uint64 { return electionTicks * r.host.electionScale.Load() }
 
 func (r *replica) isCampaignDueLocked() bool {
 	if r.leaderID != raft.None {
@@ -99,7 +105,7 @@ func (r *replica) transferLeadership(target Member) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.leading {
-		r.leading, r.resignTick = false, r.tickCount+electionTicks
+		r.leading, r.resignTick = false, r.tickCount+r.getElectionTicksLocked()
 		r.node.TransferLeader(target.ID)
 		r.dispatchLocked()
 	}

@@ -45,7 +45,7 @@ func (r *replica) getLeaderView() *leaderView {
 	}
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		heardTick, wasHeard := r.lastHeardTicks[id]
-		view.responsive[id] = id == r.id || wasHeard && r.tickCount < heardTick+electionTicks
+		view.responsive[id] = id == r.id || wasHeard && r.tickCount < heardTick+r.getElectionTicksLocked()
 		view.replicating[id] = view.responsive[id] && progress.State == tracker.StateReplicate && progress.Next > r.commitIndex
 	})
 	return view

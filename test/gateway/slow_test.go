@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 )
 
 // addLatency changes the open connections of node.
@@ -39,5 +42,34 @@ func TestSessionsLeaveASlowGatewayWithinTwoSeconds(t *testing.T) {
 		time.Sleep(time.Second)
 		requireRecovery(t, c)
 		requireSlowNode("")
+	})
+}
+
+// On a congested network a retransmission takes seconds. Each new session would add a replay to the congestion.
+func TestSessionsOutlastAStallOfACongestedNetwork(t *testing.T) {
+	runWithCluster(t, coordinatorCount, func(t *testing.T, c *cluster) {
+		c.startAgent(host)
+		time.Sleep(settleTime)
+		listSessions := func() (sessions []*hub.Session) {
+			for _, name := range c.names {
+				sessions = append(sessions, c.coordinators[name].findHost(host).GetSession())
+			}
+			return sessions
+		}
+		for range 20 {
+			for _, name := range c.names {
+				c.addLatency(name, 10*time.Millisecond)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		expected := listSessions()
+		require.NotContains(t, expected, (*hub.Session)(nil))
+		for _, name := range c.names {
+			c.stallTraffic(name, append(c.listCoordinatorsExcept(name), host)...)
+		}
+		time.Sleep(5 * time.Second)
+		c.resumeTraffic()
+		time.Sleep(3 * time.Second)
+		require.True(t, slices.Equal(expected, listSessions()), "a session was replaced")
 	})
 }

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	errSilent        = fmt.Errorf("coordinator answered none of the last %d heartbeats", maxUnansweredHeartbeats)
+	errSilent        = fmt.Errorf("coordinator answered none of the last %d or more heartbeats", maxUnansweredHeartbeats)
 	errSessionClosed = errors.New("coordinator closed the session: check that no other agent has the same --host")
 	errDuplicate     = errors.New("coordinator is connected under another address")
 )

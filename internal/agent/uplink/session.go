@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -55,11 +56,12 @@ type gatewayPreference struct {
 // heartbeats, or its own report that it is cut off. Otherwise each gateway that cannot reach it counts twice, and
 // a slow network once.
 func (c *connection) getSuspicionLocked(now time.Time, connections []*connection) (suspicion int) {
-	if c.unansweredHeartbeats > 1 || !c.reachesMajorityLocked() {
+	scale := getLowestTimeoutScale(connections)
+	if c.unansweredHeartbeats > scale || !c.reachesMajorityLocked() {
 		return 2 * len(connections)
 	}
 	for _, other := range connections {
-		if now.Sub(c.lastFrameAt) >= suspectSilence && !other.reachesLocked(c.routing.Sender) {
+		if now.Sub(c.lastFrameAt) >= time.Duration(scale)*suspectSilence && !other.reachesLocked(c.routing.Sender) {
 			suspicion += 2
 		}
 	}
@@ -67,6 +69,15 @@ func (c *connection) getSuspicionLocked(now time.Time, connections []*connection
 		suspicion++
 	}
 	return suspicion
+}
+
+// getLowestTimeoutScale exceeds 1 only if every gateway is congested, so that a move would add a replay and gain nothing.
+func getLowestTimeoutScale(connections []*connection) int {
+	scale := math.MaxInt
+	for _, c := range connections {
+		scale = min(scale, c.routing.GetTimeoutScale())
+	}
+	return scale
 }
 
 func (c *connection) reachesLocked(nodeName string) bool {
@@ -117,7 +128,7 @@ func (u *Uplink) updateSessionsLocked(now time.Time, mayMove bool) {
 		}
 	}
 	for _, gateway := range gateways {
-		if c := gateway.connection; u.usesDirectSessionsLocked() && c.unansweredHeartbeats <= 1 {
+		if c := gateway.connection; u.usesDirectSessionsLocked() && c.unansweredHeartbeats <= c.routing.GetTimeoutScale() {
 			sessions[c.routing.Sender] = session{c, wire.DirectChannel}
 		}
 	}

@@ -99,7 +99,7 @@ func (u *Uplink) startHeartbeatPeriodLocked() {
 	}
 	u.triggers.releaseMemory()
 	for _, c := range u.connections {
-		if c.unansweredHeartbeats++; c.unansweredHeartbeats > maxUnansweredHeartbeats {
+		if c.unansweredHeartbeats++; c.unansweredHeartbeats > maxUnansweredHeartbeats*c.routing.GetTimeoutScale() {
 			c.cancel(errSilent)
 		}
 	}

@@ -44,19 +44,20 @@ type Hub struct {
 	worstDelay       atomic.Int64
 	isSaturated      atomic.Bool
 
-	mutex      sync.RWMutex
-	hosts      map[model.HostKey]*Host
-	registered map[model.HostKey]bool
-	archived   map[string]*membership.HostRecord // By name.
-	routing    *wire.Routing                     // With this node as the only target. Nil before the cluster is initialized.
-	published  encodedRouting
-	settings   encodedSettings
-	streams    map[*stream]bool
-	gateways   map[*stream]bool // The links on which a session has opened.
-	dialers    map[wire.Coordinator]context.CancelFunc
-	links      map[wire.ChannelID]*link
-	lastLinkID wire.ChannelID
-	health     health.Monitor
+	mutex        sync.RWMutex
+	hosts        map[model.HostKey]*Host
+	registered   map[model.HostKey]bool
+	archived     map[string]*membership.HostRecord // By name.
+	routing      *wire.Routing                     // With this node as the only target. Nil before the cluster is initialized.
+	published    encodedRouting
+	settings     encodedSettings
+	streams      map[*stream]bool
+	gateways     map[*stream]bool // The links on which a session has opened.
+	dialers      map[wire.Coordinator]context.CancelFunc
+	links        map[wire.ChannelID]*link
+	lastLinkID   wire.ChannelID
+	health       health.Monitor
+	timeoutScale health.TimeoutScale
 
 	gatewayInputs map[uint64]gatewayInput // By Session.GatewayID.
 }

@@ -32,11 +32,12 @@ type link struct {
 	section model.Feed // Used only by the reader.
 
 	// Guarded by Hub.mutex.
-	target          wire.Target // Its name is empty until the peer's first Routing.
-	path            *health.Path
-	recoveryAdvice  string
-	receivedBytes   uint64
-	silentTickCount int
+	target           wire.Target // Its name is empty until the peer's first Routing.
+	path             *health.Path
+	recoveryAdvice   string
+	peerTimeoutScale int
+	receivedBytes    uint64
+	silentTickCount  int
 
 	agentsMutex   sync.Mutex
 	agents        map[wire.ChannelID]*wire.Conn // By the channel of the agent's session on this link.
@@ -149,6 +150,7 @@ func (l *link) applyRouting(routing *wire.Routing) error {
 	}
 	l.target = wire.Target{Name: routing.Sender, Channel: l.id, Slow: routing.Targets[0].Slow, Leading: routing.Targets[0].Leading}
 	l.recoveryAdvice = routing.RecoveryAdvice
+	l.peerTimeoutScale = routing.GetTimeoutScale()
 	l.hub.linksChanged.Notify()
 	return nil
 }

@@ -13,7 +13,7 @@ const (
 	silenceTimeout    = 30 * time.Second
 	keepaliveInterval = health.Interval
 	// After silentLinkTicks keepalive intervals with no input, agents that use the peer as their gateway leave it. After
-	// deadLinkTicks the link ends. Counts, unlike timeouts, do not expire while this node is paused.
+	// deadLinkTicks the link ends. Both grow with the health.TimeoutScale. Counts, unlike timeouts, do not expire while this node is paused.
 	silentLinkTicks = 4
 	deadLinkTicks   = int(health.LinkTimeout / keepaliveInterval)
 )
@@ -33,6 +33,7 @@ func (h *Hub) monitorLinks() {
 			h.linksChanged.Notify()
 			h.healthChanged.Notify()
 		}
+		h.updateTimeoutScaleLocked()
 		for _, l := range h.links {
 			l.checkSilenceLocked()
 		}
@@ -47,16 +48,44 @@ func (h *Hub) monitorLinks() {
 	}
 }
 
+func (h *Hub) updateTimeoutScaleLocked() {
+	roundTrips := make([]time.Duration, 0, len(h.links))
+	for _, l := range h.links {
+		if roundTrip := l.prober.getAnsweredRoundTrip(); roundTrip > 0 {
+			roundTrips = append(roundTrips, roundTrip)
+		}
+	}
+	if h.timeoutScale.Update(roundTrips) {
+		h.logger.Info("timeouts follow the round trip to the peers", "scale", h.timeoutScale.GetFactor())
+		h.linksChanged.Notify()
+		h.healthChanged.Notify()
+	}
+}
+
+// GetTimeoutScales returns this node's health.TimeoutScale, and the highest of its own and its peers'. The first applies to
+// the decision to avoid a peer, and the second to closing a connection, which does not help a slow peer.
+func (h *Hub) GetTimeoutScales() (own, highest int) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	own = h.timeoutScale.GetFactor()
+	highest = own
+	for _, l := range h.links {
+		highest = max(highest, l.peerTimeoutScale)
+	}
+	return own, highest
+}
+
 func (l *link) checkSilenceLocked() {
+	scale := l.hub.timeoutScale.GetFactor()
 	l.silentTickCount++
 	if receivedBytes := l.conn.CountReceivedBytes(); receivedBytes != l.receivedBytes {
 		l.receivedBytes, l.silentTickCount = receivedBytes, 0
 	}
-	if isSilent := l.silentTickCount >= silentLinkTicks; isSilent != l.target.Silent {
+	if isSilent := l.silentTickCount >= scale*silentLinkTicks; isSilent != l.target.Silent {
 		l.target.Silent = isSilent
 		l.hub.linksChanged.Notify()
 	}
-	if l.silentTickCount >= deadLinkTicks {
+	if l.silentTickCount >= max(scale, l.peerTimeoutScale)*deadLinkTicks {
 		l.conn.Abort()
 	}
 }

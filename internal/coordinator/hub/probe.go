@@ -20,6 +20,8 @@ type prober struct {
 	sentAt    time.Time // Zero unless a probe is in flight.
 	roundTrip time.Duration
 	peerDelay time.Duration
+	// previousRoundTrip precedes roundTrip.
+	previousRoundTrip time.Duration
 
 	// An answer waits while the link's reader handles the frames before it.
 	handlingSince      time.Time     // Zero while the reader waits for a frame.
@@ -48,8 +50,16 @@ func (p *prober) handleAnswer(body []byte) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.updateHandlingTimeLocked()
+	p.previousRoundTrip = p.roundTrip
 	p.roundTrip, p.answerHandlingTime, p.sentAt = time.Since(p.sentAt), p.handlingTime, time.Time{}
 	return wire.DecodeProbe(body, &p.peerDelay)
+}
+
+// getAnsweredRoundTrip returns the lower of the last two round trips, which a pause of either node does not raise. It is zero before those.
+func (p *prober) getAnsweredRoundTrip() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return min(p.roundTrip, p.previousRoundTrip)
 }
 
 // takeSample adds a sample to path, and reports whether the caller must send the next probe.

@@ -61,6 +61,7 @@ func (h *Hub) publishRoutingLocked() {
 	own := *h.routing
 	own.Targets = slices.Clone(own.Targets)
 	own.Targets[0].Slow = h.health.IsSlow()
+	own.TimeoutScale = h.timeoutScale.GetFactor()
 	h.published = encodedRouting{wire.AppendRouting(nil, h.buildAgentRoutingLocked(own)), wire.AppendRouting(nil, &own)}
 	if bytes.Equal(h.published.forAgents, previous.forAgents) && bytes.Equal(h.published.forGateways, previous.forGateways) {
 		return

@@ -185,6 +185,11 @@ func (c *Cluster) CheckReady() error {
 	return c.replicas.checkReady(topology)
 }
 
+// SetTimeoutScales is raftgroup.Host.SetTimeoutScales.
+func (c *Cluster) SetTimeoutScales(election, stream int) {
+	c.raftHost.SetTimeoutScales(election, stream)
+}
+
 // SetCondition is raftgroup.Host.SetCondition.
 func (c *Cluster) SetCondition(condition raftgroup.Condition) { c.raftHost.SetCondition(condition) }
 

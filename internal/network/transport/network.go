@@ -108,7 +108,7 @@ func (network *Network) Listen(address string) (net.Listener, error) {
 	if network.isLoopbackOnly() && !IsLoopback(address) {
 		return nil, fmt.Errorf("cluster address %q is not loopback: set --credentials-dir, or --insecure-cluster", address)
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := (&net.ListenConfig{Control: limitUnsentBytes}).Listen(context.Background(), "tcp", address) // Accepted sockets inherit it.
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,16 @@ type Routing struct {
 	IndexedAttributes []string
 	// RecoveryAdvice says why a shard may need a forced recovery. It is usually empty.
 	RecoveryAdvice string
+	// TimeoutScale is the factor by which the sender's round trips to its peers require longer timeouts. Zero means 1.
+	TimeoutScale int
+}
+
+// GetTimeoutScale returns at least 1, also for a nil Routing.
+func (r *Routing) GetTimeoutScale() int {
+	if r == nil {
+		return 1
+	}
+	return max(r.TimeoutScale, 1)
 }
 
 // Coordinator is a member of the cluster.
@@ -52,6 +62,7 @@ func AppendRouting(dst []byte, routing *Routing) []byte {
 		ClusterId: toUTF8(routing.ClusterID), ShardCount: uint32(routing.ShardCount), ClusterVersion: uint32(routing.ClusterVersion),
 		Sender: toUTF8(routing.Sender), Targets: convertEach(routing.Targets, encodeTarget),
 		IndexedAttributes: convertEach(routing.IndexedAttributes, toUTF8), RecoveryAdvice: toUTF8(routing.RecoveryAdvice),
+		TimeoutScale: uint32(routing.TimeoutScale),
 		Coordinators: convertEach(routing.Coordinators, func(node Coordinator) *wirepb.Coordinator {
 			return &wirepb.Coordinator{Name: toUTF8(node.Name), Address: toUTF8(node.Address), Zone: toUTF8(node.Zone)}
 		}),
@@ -76,7 +87,7 @@ func DecodeRouting(body []byte, routing *Routing) error {
 	*routing = Routing{
 		ClusterID: message.ClusterId, ShardCount: int(message.ShardCount), ClusterVersion: int(message.ClusterVersion),
 		Sender: message.Sender, Targets: convertEach(message.Targets, decodeTarget),
-		IndexedAttributes: message.IndexedAttributes, RecoveryAdvice: message.RecoveryAdvice,
+		IndexedAttributes: message.IndexedAttributes, RecoveryAdvice: message.RecoveryAdvice, TimeoutScale: int(message.TimeoutScale),
 		Coordinators: convertEach(message.Coordinators, func(node *wirepb.Coordinator) Coordinator {
 			return Coordinator{Name: node.Name, Address: node.Address, Zone: node.Zone}
 		}),

@@ -18,7 +18,8 @@ import (
 
 const (
 	acknowledgementInterval = 250 * time.Millisecond
-	receiveTimeout          = 10 * time.Second
+	// receiveTimeout exceeds the sender's timeout at the highest scale.
+	receiveTimeout = 20 * time.Second
 )
 
 // Receive passes each message on conn to handle until ctx ends or the stream fails. It closes conn.

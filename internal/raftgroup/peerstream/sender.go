@@ -10,9 +10,11 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,11 +44,12 @@ type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
 // Sender keeps two streams to each peer, so that heartbeats and votes never wait behind entries.
 type Sender struct {
-	dial       DialFunc
-	logger     *slog.Logger
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	dial         DialFunc
+	logger       *slog.Logger
+	ctx          context.Context
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
+	timeoutScale atomic.Int64
 
 	mutex   sync.Mutex
 	streams map[streamKey]*stream
@@ -68,9 +71,13 @@ type stream struct {
 func NewSender(dial DialFunc, logger *slog.Logger) *Sender {
 	s := &Sender{dial: dial, logger: logger, streams: map[streamKey]*stream{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.timeoutScale.Store(1)
 	s.goroutines.Go(s.closeIdleStreams)
 	return s
 }
+
+// SetTimeoutScale multiplies the time without an acknowledgement after which a stream is redialed.
+func (s *Sender) SetTimeoutScale(scale int) { s.timeoutScale.Store(int64(scale)) }
 
 // Send queues message, which must not change afterwards. It never blocks.
 func (s *Sender) Send(address string, message *raftpb.Message) {
@@ -135,7 +142,7 @@ func (s *Sender) runStream(ctx context.Context, address string, running *stream)
 				discardMessages(queue)
 			}
 			running.isConnected.Store(true)
-			if err := serveConnection(ctx, conn, queue); ctx.Err() == nil {
+			if err := s.serveConnection(ctx, conn, queue); ctx.Err() == nil {
 				s.logger.Info("raft stream closed", "peer", address, "error", err)
 			}
 		}
@@ -160,11 +167,11 @@ func discardMessages(queue <-chan *raftpb.Message) {
 }
 
 // serveConnection writes messages until ctx ends, a write fails or the receiver stops acknowledging.
-func serveConnection(ctx context.Context, conn net.Conn, queue <-chan *raftpb.Message) error {
+func (s *Sender) serveConnection(ctx context.Context, conn net.Conn, queue <-chan *raftpb.Message) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { abortConnection(conn) })
 	var reader sync.WaitGroup
-	reader.Go(func() { cancel(readAcknowledgements(conn)) })
+	reader.Go(func() { cancel(s.readAcknowledgements(conn)) })
 	cancel(writeFrames(ctx, conn, queue))
 	reader.Wait()
 	return context.Cause(ctx)
@@ -178,13 +185,18 @@ func abortConnection(conn net.Conn) {
 	conn.Close()
 }
 
-func readAcknowledgements(conn net.Conn) error {
+func (s *Sender) readAcknowledgements(conn net.Conn) error {
 	buffer := make([]byte, 16)
-	for {
+	for timeoutCount := int64(0); ; {
 		if err := conn.SetReadDeadline(time.Now().Add(livenessTimeout)); err != nil {
 			return err
 		}
-		if _, err := conn.Read(buffer); err != nil {
+		switch _, err := conn.Read(buffer); {
+		case err == nil:
+			timeoutCount = 0
+		case errors.Is(err, os.ErrDeadlineExceeded) && timeoutCount+1 < s.timeoutScale.Load():
+			timeoutCount++
+		default:
 			return err
 		}
 	}

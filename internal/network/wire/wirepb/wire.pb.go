@@ -260,6 +260,7 @@ type Routing struct {
 	Targets           []*Target              `protobuf:"bytes,6,rep,name=targets,proto3" json:"targets,omitempty"`
 	IndexedAttributes []string               `protobuf:"bytes,7,rep,name=indexed_attributes,json=indexedAttributes,proto3" json:"indexed_attributes,omitempty"`
 	RecoveryAdvice    string                 `protobuf:"bytes,8,opt,name=recovery_advice,json=recoveryAdvice,proto3" json:"recovery_advice,omitempty"`
+	TimeoutScale      uint32                 `protobuf:"varint,9,opt,name=timeout_scale,json=timeoutScale,proto3" json:"timeout_scale,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -348,6 +349,13 @@ func (x *Routing) GetRecoveryAdvice() string {
 		return x.RecoveryAdvice
 	}
 	return ""
+}
+
+func (x *Routing) GetTimeoutScale() uint32 {
+	if x != nil {
+		return x.TimeoutScale
+	}
+	return 0
 }
 
 type Coordinator struct {
@@ -1674,7 +1682,7 @@ const file_internal_network_wire_wirepb_wire_proto_rawDesc = "" +
 	"\tRedaction\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bpatterns\x18\x02 \x03(\tR\bpatterns\x12!\n" +
-	"\fcard_numbers\x18\x03 \x01(\bR\vcardNumbers\"\xd1\x02\n" +
+	"\fcard_numbers\x18\x03 \x01(\bR\vcardNumbers\"\xf6\x02\n" +
 	"\aRouting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1685,7 +1693,8 @@ const file_internal_network_wire_wirepb_wire_proto_rawDesc = "" +
 	"\fcoordinators\x18\x05 \x03(\v2\x19.retrace.wire.CoordinatorR\fcoordinators\x12.\n" +
 	"\atargets\x18\x06 \x03(\v2\x14.retrace.wire.TargetR\atargets\x12-\n" +
 	"\x12indexed_attributes\x18\a \x03(\tR\x11indexedAttributes\x12'\n" +
-	"\x0frecovery_advice\x18\b \x01(\tR\x0erecoveryAdvice\"O\n" +
+	"\x0frecovery_advice\x18\b \x01(\tR\x0erecoveryAdvice\x12#\n" +
+	"\rtimeout_scale\x18\t \x01(\rR\ftimeoutScale\"O\n" +
 	"\vCoordinator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
