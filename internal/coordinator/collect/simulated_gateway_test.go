@@ -212,6 +212,8 @@ func (c *simulatedCluster) SendFeed(section *model.Feed) {
 	}
 }
 
+func (*simulatedCluster) HasBacklog(*feed.Host) bool { return false }
+
 func (c *simulatedCluster) SendReplay(view *feed.Host, section *model.Feed) {
 	copied := copySection(section)
 	c.sendToHost(view.Key, func(host *simulatedHost) { host.handleFeed(&copied) })

@@ -41,6 +41,10 @@ func (l *eventLoop) SendReplay(view *feed.Host, section *model.Feed) {
 	l.options.Metrics.replays.Inc()
 }
 
+func (l *eventLoop) HasBacklog(view *feed.Host) bool {
+	return l.fleet.getHost(view).session.HasBacklog()
+}
+
 func (l *eventLoop) LoadRevisions(load collect.Load) {
 	if load.WithData {
 		l.dataLoader.queueLoads(load)

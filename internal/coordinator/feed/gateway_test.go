@@ -60,3 +60,14 @@ func TestStragglerLagsOnlyFromItsFirstUnansweredSection(t *testing.T) {
 	f.Refresh(f.now, 0)
 	require.Equal(t, answered.Time, f.GetCollectedTime())
 }
+
+func TestReplayWaitsWhileItsConnectionHasABacklog(t *testing.T) {
+	f := newTrackerFixture()
+	f.hasBacklog = true
+	f.openSession(1)
+	f.runFor(time.Second)
+	require.False(t, f.GetHost("a").isSynced)
+	f.hasBacklog = false
+	f.runFor(waitingInterval)
+	require.True(t, f.GetHost("a").isSynced)
+}

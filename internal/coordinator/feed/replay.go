@@ -30,17 +30,29 @@ func (t *Tracker) queueReplay(host *Host) {
 }
 
 func (t *Tracker) sendReplays(now time.Duration) {
-	sentCount := 0
-	for ; sentCount < len(t.replayQueue) && t.replaysSentAt < now+replayBurst; sentCount++ {
-		host := t.replayQueue[sentCount]
-		if host.isReplayQueued = false; host.gateway != nil {
+	if t.replaysSentAt >= now+replayBurst {
+		return
+	}
+	var backlogged []*gateway
+	t.replayQueue = slices.DeleteFunc(t.replayQueue, func(host *Host) bool {
+		switch {
+		case host.gateway == nil:
+		case t.replaysSentAt >= now+replayBurst || slices.Contains(backlogged, host.gateway):
+			return false
+		case t.sender.HasBacklog(host):
+			if host.gateway.id != 0 { // The node's own agents share no connection.
+				backlogged = append(backlogged, host.gateway)
+			}
+			return false
+		default:
 			t.recordDiscardedKeys(host)
 			t.repeatMissedRenewal(now, host)
 			t.prepareReplay(now, host)
 			t.sendToHost(now, host)
 		}
-	}
-	t.replayQueue = slices.Delete(t.replayQueue, 0, sentCount)
+		host.isReplayQueued = false
+		return true
+	})
 }
 
 func (t *Tracker) prepareReplay(now time.Duration, host *Host) {

@@ -33,6 +33,8 @@ const (
 type Sender interface {
 	SendFeed(section *model.Feed)
 	SendReplay(host *Host, section *model.Feed)
+	// HasBacklog reports whether the connection of the host's session has so much to send that a replay should wait.
+	HasBacklog(host *Host) bool
 }
 
 // Options configures a Tracker.

@@ -16,6 +16,7 @@ import (
 
 // trackerFixture connects a Tracker to one host.
 type trackerFixture struct {
+	hasBacklog bool
 	*Tracker
 	now          time.Duration
 	registration Registration
@@ -56,6 +57,8 @@ func (f *trackerFixture) openSession(incarnation uint64) {
 }
 
 func (f *trackerFixture) SendReplay(_ *Host, section *model.Feed) { f.SendFeed(section) }
+
+func (f *trackerFixture) HasBacklog(*Host) bool { return f.hasBacklog }
 
 func (f *trackerFixture) SendFeed(section *model.Feed) {
 	copied := *section

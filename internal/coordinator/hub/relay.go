@@ -17,6 +17,9 @@ import (
 // BatchEnd, so that hosts pin at once and answer less often.
 const ackInterval = 40 * time.Millisecond
 
+// maxReplayQueueBytes for each link and tick is 12 MB/s in a storm.
+const maxReplayQueueBytes = 1 << 20
+
 // relay is the gateway's side of the feed. It sends the sections of all shards to its agents as one batch, which it
 // encodes once, and returns their acks to each leader as one. It performs the I/O of a feed.Merger.
 type relay struct {
@@ -66,6 +69,10 @@ func (s *Session) SendReplay(section *model.Feed) {
 	s.hub.feedBytes.Add(uint64(len(message)))
 	s.Send(wire.Paced, message)
 }
+
+// HasBacklog reports whether a replay would wait behind maxReplayQueueBytes. All agents of a gateway share one link, whose sections
+// and answers wait behind their replays, and which ends if its queue overflows.
+func (s *Session) HasBacklog() bool { return s.Conn.GetQueuedBytes() > maxReplayQueueBytes }
 
 // CountFeedBytes returns the size of the batches and replays that this node has sent, summed over the agents.
 func (h *Hub) CountFeedBytes() uint64 { return h.feedBytes.Load() }
