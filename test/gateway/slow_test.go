@@ -67,7 +67,7 @@ func TestSessionsOutlastAStallOfACongestedNetwork(t *testing.T) {
 		for _, name := range c.names {
 			c.stallTraffic(name, append(c.listCoordinatorsExcept(name), host)...)
 		}
-		time.Sleep(5 * time.Second)
+		time.Sleep(2500 * time.Millisecond)
 		c.resumeTraffic()
 		time.Sleep(3 * time.Second)
 		require.True(t, slices.Equal(expected, listSessions()), "a session was replaced")

@@ -65,7 +65,8 @@ func (c *connection) getSuspicionLocked(now time.Time, connections []*connection
 			suspicion += 2
 		}
 	}
-	if c.isSlowLocked(connections) {
+	isAsCongestedAsOthers := scale > 1 && c.routing.GetTimeoutScale() == scale
+	if c.isSlowLocked(connections) && !isAsCongestedAsOthers {
 		suspicion++
 	}
 	return suspicion
@@ -114,10 +115,14 @@ func (u *Uplink) sortGatewaysLocked(now time.Time) []gatewayPreference {
 // unless mayMove is set. A session on any other returns to it, because each gateway with a session sends the whole feed.
 func (u *Uplink) updateSessionsLocked(now time.Time, mayMove bool) {
 	gateways := u.sortGatewaysLocked(now)
-	if !mayMove {
-		slices.SortStableFunc(gateways, func(a, b gatewayPreference) int {
-			return cmp.Or(a.suspicion-b.suspicion, len(b.connection.channels)-len(a.connection.channels))
-		})
+	compareUse := func(a, b gatewayPreference) int { return len(b.connection.channels) - len(a.connection.channels) }
+	if u.hasJustMovedInCongestionLocked(now) {
+		slices.SortStableFunc(gateways, compareUse)
+	} else if !mayMove {
+		slices.SortStableFunc(gateways, func(a, b gatewayPreference) int { return cmp.Or(a.suspicion-b.suspicion, compareUse(a, b)) })
+	}
+	if len(gateways) > 0 && len(gateways[0].connection.channels) == 0 {
+		u.movedAt = now
 	}
 	sessions := make(map[string]session, len(u.ranking)) // By coordinator name.
 	for _, gateway := range gateways {
@@ -136,6 +141,12 @@ func (u *Uplink) updateSessionsLocked(now time.Time, mayMove bool) {
 	for _, gateway := range gateways {
 		u.attachSessionsLocked(gateway.connection, sessions)
 	}
+}
+
+// hasJustMovedInCongestionLocked reports whether the evidence against a gateway may be older than the last move.
+func (u *Uplink) hasJustMovedInCongestionLocked(now time.Time) bool {
+	scale := getLowestTimeoutScale(u.listRoutedConnectionsLocked())
+	return scale > 1 && int(now.Sub(u.movedAt)/wire.HeartbeatInterval) < scale
 }
 
 // attachSessionsLocked tells the coordinator of c which sessions run on c, and adds their claims to the routes.

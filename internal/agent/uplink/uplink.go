@@ -117,6 +117,7 @@ type Uplink struct {
 	dueShards        []int         // Those that may need a model.FeedAck.
 	connectedAt      time.Time     // When a coordinator was last connected, or else the start.
 	fullyRoutedAt    time.Time     // When every shard last had a leader.
+	movedAt          time.Time     // When the agent last changed its gateway.
 	attachSequence   uint64
 	path             pathSelector
 	triggers         triggerTable
