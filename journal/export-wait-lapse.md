@@ -15,7 +15,7 @@ An idle service can then take a request that no record refers to, and hold its s
 |---|---|
 | The span arrives | It adds a revision, because every host watches a trigger for longer than the export wait. The wait returns. |
 | The agent is down, or refuses the export | Its loss intervals still start earlier by the wait. |
-| The host crashes | It announced `RoleIdleExporter`, so the coverage log starts its silence earlier by the wait. |
+| The host crashes | It announced `RoleIdleExporter`, so the coverage log starts its silence earlier by the wait. It keeps that role for one wait after the next span, because its earlier proofs stand. |
 
 Keeping the wait while an exporter's connection is open was rejected by analysis: HTTP exporters close idle connections, and a Collector keeps one for every signal.
 The lifetime equals the late window. No other value was measured.

@@ -75,6 +75,7 @@ type Buffer struct {
 	feed              feedState
 	keyFile           *mapped.File // Nil if the key cache is on the heap.
 	exportWait        time.Duration
+	exporterIdleAt    summary.Time // When GetRoles last found that an export wait had lapsed.
 	clock             pin.Clock
 	stall             stallState
 	unrequested       unrequestedFile

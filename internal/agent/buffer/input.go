@@ -77,6 +77,10 @@ func (b *Buffer) GetRoles() (roles model.HostRoles) {
 		roles |= model.RoleConsumer
 	}
 	if b.getExportWait() < b.getExportWaitSince(0) {
+		b.exporterIdleAt = b.clock.Now
+	}
+	// The exporter may still hold a span of the time that the host has proved with no wait.
+	if b.exporterIdleAt.GetAge(b.clock.Now) <= b.exportWait+CheckInterval {
 		roles |= model.RoleIdleExporter
 	}
 	return roles

@@ -30,6 +30,8 @@ func TestExportWaitLapsesAndStillExtendsEveryLoss(t *testing.T) {
 	f.RecordLoss(0, true)
 	require.True(t, slices.ContainsFunc(f.GetCoverage().Losses, func(loss model.LossInterval) bool { return loss.EndAge == 0 && loss.StartAge >= exportWait }))
 	f.RecordStockExporter()
+	requireWait(exportWait, true) // Its earlier proofs had no wait.
+	f.advanceTime(exportWait + time.Second)
 	requireWait(exportWait, false)
 
 	f.advanceTime(exportWaitLifetime + time.Second)

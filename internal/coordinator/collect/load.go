@@ -115,7 +115,9 @@ func (e *Engine) activateTrace(t *trace) bool {
 		if err == nil {
 			e.restoreRevision(t, &stored)
 		}
-		t.hasStaleAnswers = len(t.submissions) > 0 && e.now-t.submissions[0].fedAt > feed.OverwriteRetention
+		t.hasStaleAnswers = slices.ContainsFunc(t.submissions, func(added *submission) bool {
+			return e.now-added.fedAt > feed.OverwriteRetention && !t.isResubmission(added)
+		})
 	} else if t.logState != logIdle && !t.isModified() {
 		e.startRound(t)
 	}

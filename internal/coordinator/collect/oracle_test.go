@@ -1,6 +1,7 @@
 package collect_test
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -70,7 +71,8 @@ func (s *randomSchedule) checkStatus(trace *committedTrace) {
 	// A host that fails may have sent the report for which the trace was pending at an election.
 	mayHaveLostReport := r.wasResumed && s.now <= max(s.leaderFaultEndsAt, r.grantedAt)+40*time.Second &&
 		!slices.ContainsFunc(r.missing, func(missing manifest.Missing) bool { return !missing.IsUnverified() })
-	if r.hasCompletedWhole && !isComplete && !hasReturnedWithLoss && !mayHaveLostReport {
+	hasLateFault := slices.ContainsFunc(s.hosts, func(host *simulatedHost) bool { return r.isListed(host) && s.mayLoseLateSpan(r, host) })
+	if r.hasCompletedWhole && !isComplete && !hasReturnedWithLoss && !mayHaveLostReport && !hasLateFault && !s.mayMovePeriods {
 		s.reportViolation("trace %d was complete with every span and became incomplete", r.id[15])
 	}
 	r.wasResumed = r.wasResumed && len(s.state.GetTriggers(r.id)) > 0
@@ -79,20 +81,22 @@ func (s *randomSchedule) checkStatus(trace *committedTrace) {
 	s.checkGap(r)
 	s.checkHostsStayListed(r)
 	for _, missing := range r.missing {
-		if !s.isActiveAtTimeout(r, missing) && !s.isPendingAfterFault(r, missing) {
+		if !s.isActiveAtTimeout(r, missing) && !s.isDelayedByLeader(r, missing) {
 			s.checkListedHost(r, missing)
 		}
 	}
 }
 
-// isPendingAfterFault reports whether missing names a host of the request for an overdue trace that is pending within maxRecoveryTime
-// of some host's fault. The log does not say whose report the trace lacks.
-func (s *randomSchedule) isPendingAfterFault(r *simulatedRequest, missing manifest.Missing) bool {
-	hasRecentFault := func(host *simulatedHost) bool {
-		return s.hasHadFault(host) && s.faults[host].endsAt >= s.now-maxRecoveryTime
-	}
-	return missing.Cause == manifest.CauseOverdue && len(s.state.GetTriggers(r.id)) > 0 && slices.ContainsFunc(s.hosts, hasRecentFault) &&
-		r.hasVisit(func(visit *simulatedVisit) bool { return visit.host.Name == missing.Host })
+// mayLoseLateSpan reports whether the host has had a fault that counts after its proof: an overflow while the trace was watched, or a
+// fault while its idle exporter could hold a span of the request.
+func (s *randomSchedule) mayLoseLateSpan(r *simulatedRequest, host *simulatedHost) bool {
+	wasIdle := host.Roles&model.RoleIdleExporter != 0 || host.idleUntil != 0 && host.idleUntil > r.visits[0].start-inputDelays[model.InputStock]
+	return host.overflowedAt != 0 && host.overflowedAt < r.getWatchEnd()+time.Second || wasIdle && s.hasHadFault(host)
+}
+
+// getWatchEnd returns the watched_until that readers see.
+func (r *simulatedRequest) getWatchEnd() time.Duration {
+	return time.Duration(r.manifest.WatchedUntilUnixMicro) * time.Microsecond
 }
 
 // isActiveAtTimeout reports whether missing says still_running of a host of a request that wrote a record too late for
@@ -103,11 +107,25 @@ func (s *randomSchedule) isActiveAtTimeout(r *simulatedRequest, missing manifest
 		r.hasVisit(func(visit *simulatedVisit) bool { return visit.host.Name == missing.Host })
 }
 
-// mayBeInExporter reports whether a stock span ended within its host's export wait of a status that says
-// still_running. The 40 s leave no time to wait for it.
+// mayBeInExporter reports whether a stock span ended within its host's export wait of a status that says still_running, and the
+// trace has no span of that host. The 40 s leave no time to wait for it, and nothing tells that host from the others with a stock SDK.
 func (s *randomSchedule) mayBeInExporter(r *simulatedRequest, host *simulatedHost, span writtenSpan) bool {
 	return host.input == model.InputStock && span.endedAt > s.now-inputDelays[host.input]-2*time.Second &&
+		!slices.Contains(slices.Collect(maps.Values(r.spanHosts)), host.Name) &&
 		slices.ContainsFunc(r.missing, func(missing manifest.Missing) bool { return s.isActiveAtTimeout(r, missing) })
+}
+
+// isWaitingForLoad reports whether the trace is incomplete while the store delays the read of its last revision. The log does not say
+// whose reports wait for that.
+func (s *randomSchedule) isWaitingForLoad(r *simulatedRequest) bool {
+	return s.now <= r.slowLoadEndsAt && len(r.missing) > 0
+}
+
+// isDelayedByLeader reports whether missing says still_running because a slow load or an outage has delayed records until their export
+// wait passes the time at which the status is due. checkFinalState accepts no such entry.
+func (s *randomSchedule) isDelayedByLeader(r *simulatedRequest, missing manifest.Missing) bool {
+	isRecent := (r.slowLoadEndsAt != 0 || s.hasHadOutage) && s.now-r.revisedAt <= inputDelays[model.InputStock]+2*time.Second
+	return missing.Reason == model.ReasonStillRunning && !missing.Confirmed && (isRecent || s.isWaitingForLoad(r))
 }
 
 // checkHostsStayListed requires that a host that was listed while its span was absent is listed until that span is stored.
@@ -119,7 +137,7 @@ func (s *randomSchedule) checkHostsStayListed(r *simulatedRequest) {
 			case r.isStored(span) || span.endedAt > s.now || visit.host.wasOutsideFleet(r.visits[0].start) && r.gap == model.GapNone:
 			case r.isListed(visit.host):
 				r.declaredSpans[span.id] = r.declaredSpans[span.id] || span.endedAt <= r.getVerifiedTime()
-			case r.declaredSpans[span.id]:
+			case r.declaredSpans[span.id] && !s.isWaitingForLoad(r):
 				s.reportViolation("trace %d no longer lists %s, but lacks its span %d", r.id[15], visit.host.Name, span.id)
 			}
 		}
@@ -148,6 +166,10 @@ func (s *randomSchedule) checkAbsentSpans(r *simulatedRequest, isFinal bool) {
 				s.reportViolation("trace %d lacks span %d, which %s still had", r.id[15], span.id, visit.host.Name)
 			case len(r.missing) == 0 && r.isReferredTo(visit, span):
 				s.reportViolation("trace %d is complete, but a record refers to the absent span %d", r.id[15], span.id)
+			case isFinal && !r.isListed(visit.host) && visit.host.hasReportedOverflow(r.id, span.id, r.getWatchEnd()-time.Second):
+				s.reportViolation("trace %d does not list %s, whose queue dropped span %d while the trace was watched", r.id[15], visit.host.Name, span.id)
+			case !isFinal && span.endedAt < visit.host.idleUntil: // No status waits for an idle exporter.
+			case !isFinal && s.isWaitingForLoad(r):
 			case !isFinal && s.mayBeInExporter(r, visit.host, span):
 			case span.endedAt <= dueAt && !s.isDeclared(r, visit, span.endedAt, isFinal):
 				s.reportViolation("trace %d silently lacks span %d of %s", r.id[15], span.id, visit.host.Name)
@@ -159,7 +181,7 @@ func (s *randomSchedule) checkAbsentSpans(r *simulatedRequest, isFinal bool) {
 // recordAcceptance notes the spans that a connected host holds at the acceptance of a trigger.
 func (h *simulatedHost) recordAcceptance(trigger *committedTrigger) {
 	summary, session := h.traces[trigger.id[15]].summary, h.session
-	if summary != nil && session != nil && !session.gateway.isDead && session.openedAt < trigger.fedAt-maxConnectTime {
+	if summary != nil && session != nil && !session.gateway.isDead && session.openedAt < trigger.committedAt-maxConnectTime {
 		summary.acceptedCount = len(summary.spans)
 	}
 }
@@ -178,7 +200,7 @@ func (c *simulatedCluster) listHeldSpans(id model.TraceID) map[*simulatedSession
 
 // checkAnswer requires the delay of each outcome, and that the hosts with no fault have pinned or stored their spans.
 func (c *simulatedCluster) checkAnswer(trigger *committedTrigger) {
-	switch delay := c.now - trigger.fedAt; {
+	switch delay := c.now - trigger.committedAt; {
 	case trigger.outcome == model.OutcomeAccepted:
 		c.checkHeldSpans(trigger, false)
 	case trigger.outcome == model.OutcomeAcceptedUnstored && (delay >= 1400*time.Millisecond || trigger.isDeferred):
@@ -282,7 +304,7 @@ func (s *randomSchedule) checkListedHost(r *simulatedRequest, missing manifest.M
 		return
 	}
 	if missing.Host == coverage.ForgottenHosts { // Only an undated period can precede the first record, which an election may delay.
-		if root := r.visits[0]; s.term == 1 || r.isWhole(root) && s.faults[root.host].endsAt == 0 {
+		if root := r.visits[0]; s.term == 1 || r.isWhole(root) && s.faults[root.host].endsAt == 0 && !r.isEdgeRequest {
 			s.reportViolation("trace %d lists forgotten hosts without a cause", r.id[15])
 		}
 		return
@@ -303,13 +325,20 @@ func (s *randomSchedule) checkListedHost(r *simulatedRequest, missing manifest.M
 		return visit.call != nil && (visit.host == host && mayLackRecord(visit.call.caller) || visit.call.caller.host == host && mayLackRecord(visit))
 	})
 	isDangling := missing.Reason == model.ReasonCallUnresolved || missing.Reason == model.ReasonParentNotFound
-	mayBeUndated := !r.isWhole(r.visits[0]) || s.faults[r.visits[0].host].mayHaveLostSpans
+	mayBeUndated := !r.isWhole(r.visits[0]) || s.faults[r.visits[0].host].mayHaveLostSpans ||
+		r.isEdgeRequest && (r.gap != model.GapNone || s.mayHaveHadAttempt(host, missing))
 	// The period starts early, and a loss ends late, by up to the delay of a message.
 	isFaulty := s.faults[host].endsAt > 0 && (s.faults[host].endsAt >= r.visits[0].start-time.Second || mayBeUndated)
 	hasCause := lacksSpan || isDangling && (hasAbsentNeighbor || mayLackRecord(r.visits[0])) || isFaulty
 	if !hasCause {
 		s.reportViolation("trace %d lists %s as %s without a cause", r.id[15], host.Name, missing.Reason)
 	}
+}
+
+// mayHaveHadAttempt reports whether the leader lacks the proof that host could not have had an earlier attempt of an edge request.
+func (s *randomSchedule) mayHaveHadAttempt(host *simulatedHost, missing manifest.Missing) bool {
+	hasLostInput := missing.Reason == model.ReasonSpansDropped || missing.Reason == model.ReasonHistoryExpired
+	return slices.Contains(host.ServiceNames, edgeService) || !hasLostInput || s.term > 1 || host.disconnectionCount > 0 || s.faults[host].wasSlow
 }
 
 // checkFinalState checks liveness after the faults have ended.
@@ -325,6 +354,7 @@ func (s *randomSchedule) checkFinalState() {
 		for _, missing := range r.missing {
 			s.checkListedHost(r, missing)
 		}
+		r.hasCompletedWhole = r.manifest.Status == model.StatusComplete && r.hasAllSpans() // The last read may have met a resubmission.
 		if s.checkAbsentSpans(r, true); s.isLossless && !r.hasCompletedWhole {
 			s.reportViolation("trace %d is %s although nothing was lost", r.id[15], r.committedTrace)
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp/block"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/revision/status"
+	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	eventTickDelay   = 5 * time.Millisecond
 	maxInFlightCount = 8
 	anyTerm          = 0
+	maxClockStep     = 250 * time.Millisecond
+	maxClockError    = 10 * time.Millisecond
 )
 
 // simulatedCluster surrounds the production engine, tracker and shard state with a clock, a network, hosts and a store.
@@ -47,13 +50,22 @@ type simulatedCluster struct {
 	isDeferred      func() bool
 	grantsStartAt   time.Duration
 	wallClockOffset time.Duration // Of the leader.
+	loadDelay       time.Duration // Added for each load.
+	settings        *settings.Settings
+	// With losesTime, a leader continues the shard time from the last command. shardLag is the real time that the shard time lacks.
+	losesTime bool
+	shardLag  time.Duration
 
-	engine                *collect.Engine
-	tracker               *feed.Tracker
-	term                  uint64
-	pausedUntil           time.Duration
-	nextTickAt            time.Duration // Of a tick that an event has scheduled.
-	firstRecord           []byte        // Of the term, until it is committed. It precedes every other command.
+	engine      *collect.Engine
+	tracker     *feed.Tracker
+	term        uint64
+	pausedUntil time.Duration
+	nextTickAt  time.Duration // Of a tick that an event has scheduled.
+	firstRecord []byte        // Of the term, until it is committed. It precedes every other command.
+	// correctedTerm is the last in which a host that had had the feed before has answered. After a later one, a jump may move any period.
+	correctedTerm         uint64
+	mayMovePeriods        bool
+	clockJumpCount        int
 	unsettled, unanswered []*committedTrigger
 
 	// The revisions of the next command, and the commands in flight.
@@ -77,8 +89,9 @@ type simulatedCluster struct {
 
 // committedTrigger is a named trigger of the current term.
 type committedTrigger struct {
-	id    model.TraceID
-	fedAt time.Duration
+	id model.TraceID
+	// fedAt is a shard time, and committedAt the same moment in real time.
+	fedAt, committedAt time.Duration
 	// heldSpans lists the spans that the host of each session had at the commit.
 	heldSpans  map[*simulatedSession][]uint64
 	outcome    model.Outcome
@@ -101,8 +114,10 @@ type committedTrace struct {
 	spanHosts map[uint64]string
 	view      string // Of the last call of onChange.
 	// wasResumed says that it was pending at an election, and has had no status since.
-	wasResumed bool
-	grantedAt  time.Duration // Of its last grant.
+	wasResumed     bool
+	grantedAt      time.Duration // Of its last grant.
+	slowLoadEndsAt time.Duration
+	revisedAt      time.Duration // The commit of its last revision.
 }
 
 // simulatedCatalog gives each revision one position. A command has a byte for each.
@@ -117,7 +132,7 @@ func (c *simulatedCatalog) GetEndPosition() int64             { return c.endPosi
 
 func newSimulatedCluster(seed uint64) *simulatedCluster {
 	c := &simulatedCluster{
-		random: rand.New(rand.NewPCG(seed, 0)), budget: 64 << 20, maxTraceBytes: model.MaxTraceBytes,
+		random: rand.New(rand.NewPCG(seed, 0)), budget: 64 << 20, maxTraceBytes: model.MaxTraceBytes, settings: settings.NewDefault(),
 		onChange: func(*committedTrace) {}, onAcceptance: func() {}, isDeferred: func() bool { return false }, hasHadFault: func(host *simulatedHost) bool { return host.isArenaFull },
 	}
 	c.state = shard.NewState(&c.catalog)
@@ -148,12 +163,39 @@ func (h *simulatedHost) isRegistered() bool {
 	return !h.HasLeft || h.cluster.now < h.LeftAt+model.LateWindow
 }
 
+func (h *simulatedHost) getRegistration() feed.Registration {
+	registration := h.Registration
+	if registration.HasLeft {
+		registration.LeftAt -= h.cluster.shardLag
+	}
+	return registration
+}
+
+func (c *simulatedCluster) getShardTime() time.Duration { return c.now - c.shardLag }
+
+// correctClock takes a host's lower bound of the shard time from the ack of a replay, as the collector does.
+func (c *simulatedCluster) correctClock(ack *model.FeedAck) {
+	if ack.Position != 0 && ack.Term == c.term {
+		c.correctedTerm = c.term
+	}
+	if missed := ack.ShardTime - c.getShardTime(); missed > maxClockError {
+		c.logEvent("the shard time jumps by %v", missed)
+		c.shardLag, c.clockJumpCount = c.shardLag-missed, c.clockJumpCount+1
+		if missed > maxClockStep {
+			c.engine.HandlePause(missed)
+		}
+		c.engine.HandleClockJump(c.getShardTime(), missed)
+		c.firstRecord = c.tracker.TakeRecord(c.getShardTime())
+		c.scheduleInTerm(c.commitFirstRecord)
+	}
+}
+
 func (c *simulatedCluster) publishRegistry() {
 	for _, host := range c.hosts {
 		if view := c.tracker.Resolve(host.key); host.isRegistered() {
-			c.tracker.SetHost(c.now, host.Registration)
+			c.tracker.SetHost(c.getShardTime(), host.getRegistration())
 		} else if view != nil {
-			c.tracker.RemoveHost(c.now, view)
+			c.tracker.RemoveHost(c.getShardTime(), view)
 		}
 	}
 }
@@ -162,17 +204,20 @@ func (c *simulatedCluster) publishRegistry() {
 func (c *simulatedCluster) electLeader() {
 	c.term, c.unsettled, c.unanswered = c.term+1, nil, nil
 	c.openSegment, c.commitsEndAt, c.inFlightCount = nil, 0, 0
+	if c.losesTime {
+		c.shardLag, c.mayMovePeriods = c.now-c.state.GetTime(), c.mayMovePeriods || c.term > 2 && c.correctedTerm < c.term-1
+	}
 	var registrations []feed.Registration
 	for _, host := range c.hosts {
 		if host.isRegistered() {
-			registrations = append(registrations, host.Registration)
+			registrations = append(registrations, host.getRegistration())
 		}
 	}
-	c.tracker = feed.NewTracker(c.now, feed.Options{
+	c.tracker = feed.NewTracker(c.getShardTime(), feed.Options{
 		Term: c.term, Log: c.state.GetFeed(), Record: c.state.GetFleetRecord(), Coverage: c.state.GetCoverage(),
 		CommittedAt: c.state.GetTime(), ReplayBytesPerSecond: 1 << 30,
 	}, registrations, c)
-	c.firstRecord = c.tracker.TakeRecord(c.now)
+	c.firstRecord = c.tracker.TakeRecord(c.getShardTime())
 	c.scheduleInTerm(c.commitFirstRecord)
 	c.tracker.Tick, c.pausedUntil = c.tick, 0
 	for _, host := range c.hosts {
@@ -180,8 +225,9 @@ func (c *simulatedCluster) electLeader() {
 	}
 	defer c.resumeLeader()
 	options := collect.Options{MaxTraceBytes: c.maxTraceBytes, GetWallTime: func() time.Time { return time.Unix(0, int64(c.now+c.wallClockOffset)) }}
-	c.engine = collect.NewEngine(c.now, options, c.tracker, c)
+	c.engine = collect.NewEngine(c.getShardTime(), options, c.tracker, c)
 	c.engine.SetDataBudget(c.budget)
+	c.engine.SetSettings(c.settings)
 	for _, trace := range c.state.ListPending() {
 		c.engine.ResumeTrace(&trace)
 		c.traces[trace.TraceID[15]].wasResumed = true
@@ -251,26 +297,31 @@ func (c *simulatedCluster) scheduleTick() {
 }
 
 func (c *simulatedCluster) tickLeader() {
-	for c.engine.Tick(c.now, 0) {
+	for c.engine.Tick(c.getShardTime(), 0) {
 	}
 	if c.now < c.grantsStartAt {
 		c.engine.GrantTraces(0, 1)
 	} else {
 		c.engine.GrantTraces(1, 1)
 	}
-	if record := c.tracker.TakeRecord(c.now); record != nil {
-		c.scheduleInTerm(func() { c.applyCommand(shard.Command{FleetRecord: record}) })
+	if record := c.tracker.TakeRecord(c.getShardTime()); record != nil {
+		clockJumpCount := c.clockJumpCount
+		c.scheduleInTerm(func() {
+			if c.clockJumpCount == clockJumpCount { // The record of a jump replaces it.
+				c.applyCommand(shard.Command{FleetRecord: record})
+			}
+		})
 	}
-	c.tracker.SendDueSections(c.now, c.engine.HasWork())
+	c.tracker.SendDueSections(c.getShardTime(), c.engine.HasWork())
 	c.settleTriggers()
-	if c.inFlightCount < maxInFlightCount && c.engine.IsCommitDue(c.now) {
+	if c.inFlightCount < maxInFlightCount && c.engine.IsCommitDue(c.getShardTime()) {
 		c.submitSegment()
 	}
 }
 
 // submitSegment commits the new revisions and the engine's Commit, after the earlier ones.
 func (c *simulatedCluster) submitSegment() {
-	revisions, commit := c.openSegment, c.engine.TakeCommit(c.now)
+	revisions, commit := c.openSegment, c.engine.TakeCommit(c.getShardTime())
 	c.openSegment, c.inFlightCount = nil, c.inFlightCount+1
 	c.commitsEndAt = max(c.commitsEndAt, c.now+c.commitDelay*time.Duration(min(len(revisions), 1))+c.drawDuration(c.maxDelay))
 	c.scheduleOnLeader(c.commitsEndAt, c.term, func() {
@@ -280,7 +331,7 @@ func (c *simulatedCluster) submitSegment() {
 		}
 		c.applyCommand(shard.Command{StoreCommand: make([]byte, len(revisions)), Completions: commit.Completions, Markers: commit.Markers, Coverage: commit.Coverage})
 		for _, revision := range revisions {
-			c.engine.HandleCommitted(c.now, revision.Header.TraceID)
+			c.engine.HandleCommitted(c.getShardTime(), revision.Header.TraceID)
 		}
 	})
 }
@@ -327,14 +378,14 @@ func (c *simulatedCluster) scheduleInTerm(run func()) {
 func (c *simulatedCluster) commitFirstRecord() {
 	if record := c.firstRecord; record != nil {
 		c.firstRecord = nil
-		c.state.Apply(c.logIndex, c.term, &shard.Command{Time: c.now, FleetRecord: record})
+		c.state.Apply(c.logIndex, c.term, &shard.Command{Time: c.getShardTime(), FleetRecord: record})
 	}
 }
 
 func (c *simulatedCluster) applyCommand(command shard.Command) {
 	c.commitFirstRecord()
 	c.logIndex++
-	command.Time = c.now
+	command.Time = c.getShardTime()
 	var decoded shard.Command
 	if err := decoded.Decode(command.Encode()); err != nil {
 		c.reportViolation("decode command: %v", err)
@@ -376,14 +427,15 @@ func (c *simulatedCluster) commitTrigger(id model.TraceID, trigger model.Trigger
 		submission.Deferral = shard.Deferred
 	}
 	c.applyCommand(shard.Command{Submissions: []shard.Submission{submission}})
-	committed := &committedTrigger{id, c.tracker.GetNextSectionTime(c.now), c.listHeldSpans(id), model.OutcomeUnknown, submission.Deferral == shard.Deferred}
+	fedAt := c.tracker.GetNextSectionTime(c.getShardTime())
+	committed := &committedTrigger{id, fedAt, fedAt + c.shardLag, c.listHeldSpans(id), model.OutcomeUnknown, submission.Deferral == shard.Deferred}
 	if trigger.Name != "" {
 		c.unsettled, c.unanswered = append(c.unsettled, committed), append(c.unanswered, committed)
 	}
 	if committed.isDeferred {
-		c.engine.AddDeferredTrigger(c.now, id, c.logIndex, trigger, committed)
+		c.engine.AddDeferredTrigger(c.getShardTime(), id, c.logIndex, trigger, committed)
 	} else {
-		c.engine.AddTrigger(c.now, id, c.logIndex, trigger, committed)
+		c.engine.AddTrigger(c.getShardTime(), id, c.logIndex, trigger, committed)
 	}
 	c.scheduleTick()
 	return committed
@@ -409,7 +461,7 @@ func (c *simulatedCluster) commitRevision(revision model.Revision, position int6
 	if err := trace.addRevision(revision); err != nil {
 		c.reportViolation("read revision: %v", err)
 	}
-	trace.position = position
+	trace.position, trace.revisedAt = position, c.now
 }
 
 func (t *committedTrace) addRevision(revision model.Revision) error {
@@ -454,7 +506,12 @@ func (c *simulatedCluster) LoadRevisions(load collect.Load) {
 	for index := 0; index < len(revisions) && !load.WithData; index++ {
 		revisions[index].Data = nil
 	}
-	c.scheduleInTerm(func() { c.engine.HandleLoaded(c.now, load, revisions) })
+	for _, trace := range c.traces {
+		if c.loadDelay > 0 && (trace.id == load.TraceID || c.budget < 1<<20) { // The reports that wait for the load may fill the budget.
+			trace.slowLoadEndsAt = max(trace.slowLoadEndsAt, c.now+c.loadDelay+maxRecoveryTime)
+		}
+	}
+	c.scheduleOnLeader(c.now+c.loadDelay+c.drawDuration(c.maxDelay), c.term, func() { c.engine.HandleLoaded(c.getShardTime(), load, revisions) })
 }
 
 func (c *simulatedCluster) StoreRevision(revision *model.Revision) {
@@ -475,7 +532,7 @@ func (c *simulatedCluster) GrantTrace(id model.TraceID) {
 		c.logEvent("trace %d: granted", id[15])
 		c.traces[id[15]].grantedAt = c.now
 		c.applyCommand(shard.Command{Submissions: []shard.Submission{{TraceID: id, Deferral: shard.Granted}}})
-		c.engine.AddGrant(c.now, id, c.logIndex, c.now.Microseconds())
+		c.engine.AddGrant(c.getShardTime(), id, c.logIndex, c.now.Microseconds())
 	})
 }
 

@@ -106,7 +106,7 @@ func (g *simulatedGateway) settleBatches() time.Duration {
 	return g.merger.Settle(c.now, func(ack *model.GatewayAck) {
 		copied := *ack
 		copied.Stragglers = slices.Clone(ack.Stragglers)
-		g.sendToLeader(anyTerm, 0, func() { c.tracker.HandleGatewayAck(c.now, g.id, &copied) })
+		g.sendToLeader(anyTerm, 0, func() { c.tracker.HandleGatewayAck(c.getShardTime(), g.id, &copied) })
 	})
 }
 
@@ -126,7 +126,7 @@ func (g *simulatedGateway) openSession(host *simulatedHost) *simulatedSession {
 
 func (c *simulatedCluster) announceSession(host *simulatedHost) {
 	if session, view := host.leaderSession, c.tracker.Resolve(host.key); session != nil && view != nil {
-		c.tracker.OpenSession(c.now, view, session.incarnation, session.gateway.id, session.id)
+		c.tracker.OpenSession(c.getShardTime(), view, session.incarnation, session.gateway.id, session.id)
 	}
 }
 

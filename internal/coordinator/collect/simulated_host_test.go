@@ -14,11 +14,13 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/block"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
 const (
 	reminderInterval = 8 * time.Second
+	maxPinWait       = 30 * time.Minute // After it, a waiting pin asks for its grant.
 	watermarkTimeout = 5 * time.Second
 	// The records that reach a buffer within catchUpDuration of its creation may have waited for the late window.
 	catchUpDuration = time.Second
@@ -42,10 +44,14 @@ type simulatedHost struct {
 	newestSessionID, disconnectionCount uint64
 	extraDelay                          time.Duration // Of each message to the host.
 	dropsInputUntil                     time.Duration
-	absences                            []simulatedLoss // From an expiry to the return.
-	discardsUpdates, needsResync        bool
-	isArenaFull                         bool          // Reports have model.ReportPinCapacity and no data.
-	missedShardTime                     time.Duration // Real time since the start of the buffer that the shard time lacks.
+	overflowedAt                        time.Duration // The start of the first overflow, or zero.
+	// idleUntil is the arrival of the first span of a stock SDK that the host no longer waited for. It is zero if there is no such SDK.
+	idleUntil                    time.Duration
+	absences                     []simulatedLoss // From an expiry to the return.
+	discardsUpdates, needsResync bool
+	hasMissedGrant               bool          // It may have, because it was cut off for longer than the feed keeps a key.
+	isArenaFull                  bool          // Reports have model.ReportPinCapacity and no data.
+	missedShardTime              time.Duration // Real time since the start of the buffer that the shard time lacks.
 }
 
 // simulatedBuffer is the state that a host loses with its buffer.
@@ -61,12 +67,20 @@ type simulatedBuffer struct {
 	ack                      model.FeedAck // For the latest feed.
 	credit                   uint32
 	isCoverageSent           bool
+	overflowsUntil           time.Duration
+	overflowedSpans          []overflowedSpan
 }
 
 type simulatedLoss struct {
 	from, to   time.Duration
 	reason     model.Reason
 	isOverflow bool
+}
+
+type overflowedSpan struct {
+	traceID   model.TraceID
+	id        uint64
+	droppedAt time.Duration
 }
 
 type hostTrace struct {
@@ -92,11 +106,12 @@ type simulatedSummary struct {
 }
 
 type simulatedSpan struct {
-	id, parent uint64
-	kind       otlp.SpanKind
-	padding    int
-	endedAt    time.Duration // Zero stands for its arrival.
-	block      []byte
+	id, parent  uint64
+	kind        otlp.SpanKind
+	padding     int
+	isEdgeEntry bool
+	endedAt     time.Duration // Zero stands for its arrival.
+	block       []byte
 }
 
 type simulatedPin struct {
@@ -119,7 +134,11 @@ func encodeSpanBlock(id model.TraceID, span simulatedSpan) []byte {
 	}
 	encoded = protowire.AppendVarint(protowire.AppendTag(encoded, 6, protowire.VarintType), uint64(span.kind))
 	var encoder block.Encoder
-	encoder.AddSpan(&otlp.Source{}, encoded)
+	if span.isEdgeEntry {
+		encoder.AddSpan(otlptest.NewSource(edgeService), encoded)
+	} else {
+		encoder.AddSpan(&otlp.Source{}, encoded)
+	}
 	return encoder.AppendBlock(nil)
 }
 
@@ -154,11 +173,28 @@ func (h *simulatedHost) record(id model.TraceID, startedAt time.Duration, change
 
 func (h *simulatedHost) addSpan(id model.TraceID, startedAt time.Duration, span simulatedSpan) {
 	span.block, span.endedAt = encodeSpanBlock(id, span), cmp.Or(span.endedAt, h.cluster.now)
+	if h.cluster.now < h.overflowsUntil {
+		h.overflowedSpans = append(h.overflowedSpans, overflowedSpan{id, span.id, h.cluster.now})
+	}
 	h.record(id, startedAt, func(summary *simulatedSummary) {
+		h.resumeExportWait()
 		if summary.spans = append(summary.spans, span); h.input == model.InputStock {
 			summary.flags |= model.ReportHintSpans
 		}
 	})
+}
+
+// resumeExportWait follows the arrival of a span.
+func (h *simulatedHost) resumeExportWait() {
+	if c := h.cluster; h.idleUntil > c.now {
+		h.idleUntil, h.isCoverageSent = c.now, false
+		c.scheduleAt(c.now+settings.DefaultExportWait, func() {
+			if h.session != nil {
+				h.Roles &^= model.RoleIdleExporter
+				c.publishRegistry()
+			}
+		})
+	}
 }
 
 // replaceOrAppend keeps the index of an updated breadcrumb, as summary.Breadcrumbs.Merge does.
@@ -236,7 +272,15 @@ func (h *simulatedHost) dropInput(duration time.Duration) {
 // overflowQueue is dropInput by a client.
 func (h *simulatedHost) overflowQueue(duration time.Duration) {
 	h.dropInput(duration)
-	h.losses[len(h.losses)-1].isOverflow = true
+	h.overflowedAt = cmp.Or(h.overflowedAt, h.cluster.now)
+	h.losses[len(h.losses)-1].isOverflow, h.overflowsUntil = true, max(h.overflowsUntil, h.cluster.now+duration)
+}
+
+// hasReportedOverflow reports whether the queue dropped a span before a time, and the host has outlived that with its buffer.
+func (h *simulatedHost) hasReportedOverflow(traceID model.TraceID, spanID uint64, before time.Duration) bool {
+	return !h.isStopped && slices.ContainsFunc(h.overflowedSpans, func(span overflowedSpan) bool {
+		return span.traceID == traceID && span.id == spanID && span.droppedAt < before
+	})
 }
 
 // awaitWatermark delays the host's coverage until a killed plug-in has timed out, and then records a loss.
@@ -329,6 +373,16 @@ func (h *simulatedHost) hasPins() bool {
 	return !h.isStopped && slices.ContainsFunc(h.traces[:], func(state hostTrace) bool { return state.pin != nil })
 }
 
+// getWakeTime returns the time at which the last waiting pin asks for its grant, or zero.
+func (h *simulatedHost) getWakeTime() (at time.Duration) {
+	for _, state := range h.traces {
+		if state.pin != nil && state.pin.isWaiting && h.hasMissedGrant {
+			at = max(at, state.pin.createdAt+maxPinWait)
+		}
+	}
+	return at
+}
+
 func (h *simulatedHost) createPin(id model.TraceID) {
 	h.lastID++
 	state := &h.traces[id[15]]
@@ -342,6 +396,9 @@ func (h *simulatedHost) scheduleReminder(id model.TraceID, pin *simulatedPin) {
 	h.cluster.scheduleAt(h.cluster.now+reminderInterval, func() {
 		if h.traces[id[15]].pin != pin || h.isStopped {
 			return
+		}
+		if pin.isWaiting && h.cluster.now-pin.createdAt >= maxPinWait {
+			pin.isWaiting = false
 		}
 		if h.cluster.now-pin.requestedAt >= reminderInterval && !pin.isWaiting {
 			h.sendReport(id, h.cluster.term, model.ReportReminder, false)
@@ -433,7 +490,7 @@ func (h *simulatedHost) sendReport(id model.TraceID, term uint64, kind model.Rep
 	}
 	h.sendToLeader(term, isFetch, func(view *feed.Host) {
 		for _, body := range wire.Messages(wire.AppendReport(nil, &report)) {
-			if err := h.cluster.engine.HandleReport(h.cluster.now, view, incarnation, body); err != nil {
+			if err := h.cluster.engine.HandleReport(h.cluster.getShardTime(), view, incarnation, body); err != nil {
 				h.cluster.reportViolation("decode report: %v", err)
 			}
 		}
@@ -527,8 +584,11 @@ func (h *simulatedHost) sendAck() {
 	if !ack.HasCoverage && len(ack.Matches)+len(ack.Overwritten) == 0 {
 		return
 	}
-	ack.Backlog = h.getBacklog()
+	ack.Backlog, ack.ShardTime = h.getBacklog(), max(h.cluster.now-h.minFeedDelay, 0)
 	ack.ExportWait, ack.Coverage = inputDelays[h.input], model.Coverage{HistoryAge: h.getAge(h.historyStart)}
+	if h.idleUntil > h.cluster.now {
+		ack.ExportWait = 0
+	}
 	for _, loss := range h.losses {
 		ack.Coverage.Losses = append(ack.Coverage.Losses, model.LossInterval{
 			StartAge: h.getAge(loss.from), EndAge: h.getAge(loss.to) + h.missedShardTime, Reason: loss.reason, IsOverflow: loss.isOverflow,
@@ -536,7 +596,12 @@ func (h *simulatedHost) sendAck() {
 		h.isCoverageSent = h.isCoverageSent && loss.to <= h.cluster.now // The loss still grows.
 	}
 	sent := ack // Only an ack that is sent escapes to the heap.
-	h.sendToLeader(anyTerm, false, func(view *feed.Host) { h.cluster.engine.HandleAck(h.cluster.now, view, &sent) })
+	h.sendToLeader(anyTerm, false, func(view *feed.Host) {
+		if sent.IsReplay && h.cluster.losesTime {
+			h.cluster.correctClock(&sent)
+		}
+		h.cluster.engine.HandleAck(h.cluster.getShardTime(), view, &sent)
+	})
 }
 
 func containsKey(keys model.FeedKeys, id model.TraceID) bool {

@@ -2,10 +2,16 @@ package collect_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+const (
+	edgeService   = "edge"
+	outsideSpanID = 1 << 40 // The parent of its entry spans.
 )
 
 // simulatedRequest is the oracle's record of what a request wrote, or will write.
@@ -13,6 +19,7 @@ type simulatedRequest struct {
 	*committedTrace
 	cluster        *simulatedCluster
 	hasClientSpans bool
+	isEdgeRequest  bool // Each visit with no call is an attempt of a caller outside the fleet.
 	maxPadding     int
 	lastID         uint64
 	visits         []*simulatedVisit
@@ -80,6 +87,7 @@ func (r *simulatedRequest) deliverRecord(visit *simulatedVisit, writtenAt time.D
 func (r *simulatedRequest) addSpan(visit *simulatedVisit, parent uint64, kind otlp.SpanKind, endedAt time.Duration) uint64 {
 	r.lastID++
 	span := simulatedSpan{id: r.lastID, parent: parent, kind: kind, endedAt: endedAt, padding: r.maxPadding - r.cluster.random.IntN(r.maxPadding/2+1)}
+	span.isEdgeEntry = parent == outsideSpanID
 	visit.spans = append(visit.spans, writtenSpan{span.id, endedAt})
 	r.deliverRecord(visit, endedAt, func() { visit.host.addSpan(r.id, visit.start, span) })
 	return span.id
@@ -100,7 +108,9 @@ func (r *simulatedRequest) addVisit(host *simulatedHost, call *simulatedCall, st
 	visit := &simulatedVisit{host: host, start: start, end: end, call: call}
 	r.visits = append(r.visits, visit)
 	inbound, parentSpanID := model.Visit{Flags: model.VisitRoot}, uint64(0)
-	if call != nil {
+	if call == nil && r.isEdgeRequest {
+		inbound, parentSpanID = model.Visit{Flags: model.VisitRemoteParent, ParentSpanID: encodeSpanID(outsideSpanID)}, outsideSpanID
+	} else if call != nil {
 		inbound, parentSpanID = model.Visit{CallID: call.id, Caller: call.caller.host.key}, call.parentSpanID
 		if call.id == 0 || host.input == model.InputStock {
 			inbound = model.Visit{Flags: model.VisitRemoteParent, ParentSpanID: encodeSpanID(parentSpanID)}
@@ -173,8 +183,26 @@ func (r *simulatedRequest) trigger(source string) {
 	c.scheduleOnLeader(c.now, c.term, func() {
 		c.logEvent("trace %d: trigger on %s", r.id[15], source)
 		r.triggers = append(r.triggers, simulatedTrigger{source: source, committedAt: c.now})
-		c.commitTrigger(r.id, model.Trigger{ID: model.TriggerID(len(r.triggers)), Name: "slow", Host: source, FromCoordinator: source == "coordinator"})
+		r.submitAttempt(len(r.triggers) - 1)
 	})
+}
+
+// resubmitTrigger repeats the latest trigger if its source has sent no other. A trace keeps one ID for each name and source.
+func (r *simulatedRequest) resubmitTrigger() {
+	c := r.cluster
+	c.scheduleOnLeader(c.now, c.term, func() {
+		last := len(r.triggers) - 1
+		hasSameSource := func(trigger simulatedTrigger) bool { return trigger.source == r.triggers[last].source }
+		if last >= 0 && !slices.ContainsFunc(r.triggers[:last], hasSameSource) {
+			c.logEvent("trace %d: resubmission", r.id[15])
+			r.submitAttempt(last)
+		}
+	})
+}
+
+func (r *simulatedRequest) submitAttempt(index int) {
+	source := r.triggers[index].source
+	r.cluster.commitTrigger(r.id, model.Trigger{ID: model.TriggerID(index + 1), Name: "slow", Host: source, FromCoordinator: source == "coordinator"})
 }
 
 func encodeSpanID(id uint64) [8]byte { return [8]byte(binary.BigEndian.AppendUint64(nil, id)) }

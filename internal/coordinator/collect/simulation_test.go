@@ -32,12 +32,12 @@ func TestMain(m *testing.M) {
 // TestSimulation runs the engine under seeded schedules of requests and faults.
 func TestSimulation(t *testing.T) { checkSchedules(t) }
 
-func TestSimulationWithDeferral(t *testing.T) {
-	checkSchedules(t, func(s *randomSchedule) {
-		share := []float64{0.5, 1}[s.random.IntN(2)]
-		s.isDeferred, s.grantsStartAt = func() bool { return s.drawBool(share) }, s.drawDuration(s.drawDuration(4*time.Minute))
-		s.endsAt = s.grantsStartAt
-	})
+func TestSimulationWithDeferral(t *testing.T) { checkSchedules(t, deferTriggers) }
+
+func deferTriggers(s *randomSchedule) {
+	share := []float64{0.5, 1}[s.random.IntN(2)]
+	s.isDeferred, s.grantsStartAt = func() bool { return s.drawBool(share) }, s.drawDuration(s.drawDuration(4*time.Minute))
+	s.endsAt = s.grantsStartAt
 }
 
 // The first two requests have the same feed key, so the trigger of one is a false match for the other.
@@ -121,11 +121,14 @@ type randomSchedule struct {
 	leaderFaultEndsAt time.Duration
 	// hasOldTriggers says that some triggers follow their request by more than the registry remembers a dead host.
 	hasOldTriggers bool
+	// isExtended adds the features of extendSchedule. Without it, the regression seeds keep their schedules.
+	isExtended, hasHadOutage bool
 }
 
 type hostFaults struct {
 	endsAt           time.Duration // Zero if the host has had no fault.
 	mayHaveLostSpans bool
+	wasSlow          bool
 }
 
 // getBusyTick returns 40 or 80 ms. It draws no random number, so that the regression seeds keep their schedules.
@@ -166,7 +169,13 @@ func runSchedule(seed uint64, busyTick time.Duration, options ...func(*randomSch
 	for range s.random.IntN([]int{4, 8, 24}[s.random.IntN(3)]) {
 		s.scheduleAt(s.drawDuration(s.drawDuration(s.endsAt+10*time.Second)), s.injectFault)
 	}
+	if s.isExtended {
+		s.planExtendedFaults()
+	}
 	for ; s.now < s.endsAt+30*time.Second || !s.isIdle(); s.runFor(time.Second) {
+		for _, host := range s.hosts {
+			s.endsAt = max(s.endsAt, host.getWakeTime())
+		}
 		if s.now > s.endsAt+5*time.Minute {
 			s.reportViolation("%d traces are pending, or pins remain; the backlog is %+v", s.state.CountPending(), s.engine.GetStats())
 			return s
@@ -185,6 +194,10 @@ func (s *randomSchedule) planRequest() *simulatedRequest {
 	if s.drawBool(0.1) { // After a dead host has expired.
 		start += 70 * time.Second
 	}
+	if s.isExtended && s.drawBool(0.3) {
+		s.planEdgeRequest(r, start)
+		return r
+	}
 	s.planVisit(r, r.addVisit(s.drawHost(), nil, start, start+s.drawLongTailedDuration()), 0)
 	return r
 }
@@ -201,6 +214,11 @@ func (s *randomSchedule) planTriggers(r *simulatedRequest) {
 		}
 		s.endsAt = max(s.endsAt, at)
 		s.scheduleAt(at, func() { r.trigger(source) })
+		for s.isExtended && s.drawBool(0.4) {
+			at += s.drawDuration(s.drawDuration(20 * time.Second))
+			s.endsAt = max(s.endsAt, at)
+			s.scheduleAt(at, r.resubmitTrigger)
+		}
 	}
 }
 
@@ -258,7 +276,7 @@ func (s *randomSchedule) injectFault() {
 		{"gateway kill", func() { s.killCoordinator(duration / 8) }},
 		{"partition", func() { host.setConnected(false); s.scheduleAt(s.now+duration, func() { host.setConnected(true) }) }},
 		{"slow host", func() {
-			host.extraDelay = duration / 8
+			host.extraDelay, s.faults[host].wasSlow = duration/8, true
 			s.faults[host].endsAt = max(s.faults[host].endsAt, s.now+duration+host.extraDelay) // The last delayed message arrives.
 			s.scheduleAt(s.now+duration, func() { host.extraDelay = 0 })
 		}},
@@ -330,7 +348,7 @@ func (s *randomSchedule) partitionUntilForgotten(host *simulatedHost) {
 	if duration := model.LateWindow + s.drawDuration(4*time.Minute); s.hasOldTriggers {
 		s.recordFault(host, duration)
 		host.setConnected(false)
-		s.scheduleAt(s.now+duration, func() { host.setConnected(true) })
+		s.scheduleAt(s.now+duration, func() { host.setConnected(true); host.hasMissedGrant = true })
 	}
 }
 
@@ -394,5 +412,19 @@ func TestHostWithNoFaultIsNotListed(t *testing.T) {
 func TestHostStaysListedAfterTheLateWindow(t *testing.T) {
 	for _, seed := range []uint64{1819, 17732, 36688, 42730} {
 		checkSchedule(t, seed, getBusyTick(seed))
+	}
+}
+
+func TestRegressionSeedsOfTheStatus(t *testing.T) {
+	for name, test := range map[string]struct {
+		seed    uint64
+		options []func(*randomSchedule)
+	}{
+		"expired host while an origin has no record": {38520, nil},
+		"lag that ends while a trace is overdue":     {101723, nil},
+		"exporter of a host of an overdue trace":     {40977, []func(*randomSchedule){deferTriggers}},
+		"host that has missed a grant":               {58236, []func(*randomSchedule){deferTriggers}},
+	} {
+		t.Run(name, func(t *testing.T) { checkSchedule(t, test.seed, getBusyTick(test.seed), test.options...) })
 	}
 }

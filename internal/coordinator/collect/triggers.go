@@ -117,6 +117,11 @@ func (e *Engine) applySubmissions(t *trace) {
 	}
 }
 
+// isResubmission reports whether a submission that is not applied needs no answer of any host.
+func (c *collection) isResubmission(added *submission) bool {
+	return added.Name != "" && added.IsResubmissionOf(c.triggers) && (added.resumed == nil || added.deferredAt != 0)
+}
+
 // applyTrigger has the trace verified up to the time of a new trigger.
 func (e *Engine) applyTrigger(t *trace, added *submission) {
 	facts, triggeredAt := &t.facts, added.fedAt
@@ -171,7 +176,7 @@ func (e *Engine) hasLostKey(t *trace) bool {
 		return false
 	}
 	last := t.submissions[len(t.submissions)-1]
-	if last.Name == "" || last.progress == submissionWritten {
+	if last.Name == "" || last.progress == submissionWritten || last.progress == submissionNew && t.isResubmission(last) {
 		return false
 	}
 	if last.resumed != nil {

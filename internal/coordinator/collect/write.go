@@ -174,11 +174,11 @@ func (e *Engine) addExceptions(t *trace, described *manifest.Manifest) (shared [
 	facts, previous := &described.Facts, &t.previous
 	isNewPeriod := previous.number == 0 || previous.status == model.StatusCollecting || // The log may lack the losses of a partial one.
 		facts.TriggeredAt != previous.facts.TriggeredAt || facts.Start < previous.facts.Start-maxStartDrift
-	ofFleet, hasGap := e.tracker.GetExceptions(facts, isNewPeriod && !e.tracker.HadHistoryAtDeferral(facts)), described.HasGap()
+	ofFleet := e.tracker.GetExceptions(facts, isNewPeriod && !e.tracker.HadHistoryAtDeferral(facts))
 	if isNewPeriod && facts.DeferredAt != 0 && !e.tracker.HasAnswersToDeferral(facts) { // Only its answer to the grant excuses a drained host.
 		facts.DeferredAt, t.facts.DeferredAt = facts.TriggeredAt, facts.TriggeredAt
 	}
-	isIrrelevant := func(exception manifest.Exception) bool { return !exception.AppliesTo(facts, hasGap) }
+	isIrrelevant := func(exception manifest.Exception) bool { return !exception.AppliesTo(facts, true) } // A later loss may add a gap.
 	earlier := *facts
 	earlier.WrittenAt = previous.facts.WrittenAt
 	var own []manifest.Exception

@@ -36,6 +36,15 @@ func (t *Tracker) getClockRecord(now time.Duration) clockRecord {
 	return *clock
 }
 
+// boundDeparture returns the latest time at which a host may have left. While the shard time lacks an outage, a departure in that outage
+// seems to precede the traces before it.
+func (t *Tracker) boundDeparture(host *Host) time.Duration {
+	if host.isDepartureUncorrected && t.history.clock.UncorrectedSince != nil && !t.IsClockCorrected() {
+		return max(host.LeftAt, t.history.termStart)
+	}
+	return host.LeftAt
+}
+
 func (t *Tracker) addClockJump(now, missed time.Duration) coverage.ClockJump {
 	h := &t.history
 	jump := coverage.ClockJump{From: h.termStart, At: now - missed, Missed: missed}

@@ -118,7 +118,8 @@ func (j *journal) addOverwrites(host string, since time.Duration, hashes []uint6
 // AddRevision must follow each revision that holds the answers of the current hosts to its key.
 func (t *Tracker) AddRevision(now time.Duration, facts *manifest.Facts, hasGap bool) {
 	j, starts := &t.journal, coverage.NewStarts(facts)
-	required := manifest.Proof{AcknowledgedAt: max(facts.FedAt, facts.TriggeredAt), ReadUntil: facts.GetReadDeadline(), VerifiedUntil: facts.End}
+	end := t.CorrectTime(facts.End) // As a reader does.
+	required := manifest.Proof{AcknowledgedAt: max(facts.FedAt, facts.TriggeredAt), ReadUntil: facts.GetReadDeadline() + end - facts.End, VerifiedUntil: end}
 	j.written, j.starts = j.written.Union(required), j.starts.Union(starts)
 	if hasGap {
 		j.gapsDueAt = max(j.gapsDueAt, facts.WaitStart+status.MaxGapWait)
@@ -132,7 +133,7 @@ func (t *Tracker) AddRevision(now time.Duration, facts *manifest.Facts, hasGap b
 	for now-j.batches[0].startedAt > reservationWindow {
 		j.forgotten, j.batches = j.forgotten.Union(j.batches[0].required), j.batches[1:]
 	}
-	t.RequestAnswers(now, facts.End+t.summary.maxExportWait)
+	t.RequestAnswers(now, end+t.summary.maxExportWait)
 }
 
 // GetCoverage returns the log with every update that has been taken.

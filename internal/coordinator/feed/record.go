@@ -41,8 +41,9 @@ type recordedHost struct {
 	AcknowledgedAt time.Duration `json:"acknowledged_at"`
 	VerifiedUntil  time.Duration `json:"verified_until"`
 	hostCoverage
-	IsFormer    bool `json:"former,omitempty"`
-	IsSucceeded bool `json:"succeeded,omitempty"`
+	IsFormer               bool `json:"former,omitempty"`
+	IsSucceeded            bool `json:"succeeded,omitempty"`
+	IsDepartureUncorrected bool `json:"uncorrected,omitempty"`
 	// IsAwaited says that the host is listed only because the registry lacked it.
 	IsAwaited bool `json:"awaited,omitempty"`
 	// UnregisteredIncarnation is the incarnation of a host that the registry lacked, and otherwise zero.
@@ -104,10 +105,10 @@ func (t *Tracker) restoreHost(now time.Duration, entry *recordedHost) {
 	successor := host
 	if isFormer {
 		host = newHost(entry.Name)
-		host.isSucceeded = entry.IsSucceeded
+		host.isSucceeded, host.isDepartureUncorrected = entry.IsSucceeded, entry.IsDepartureUncorrected
 		host.Registration, host.incarnation = entry.Registration, entry.UnregisteredIncarnation
 	} else if host.isSameDeparture(&entry.Registration) {
-		host.LeftAt = entry.LeftAt
+		host.LeftAt, host.isDepartureUncorrected = entry.LeftAt, entry.IsDepartureUncorrected
 	}
 	host.hostCoverage, host.floor, host.position = entry.hostCoverage, proof, min(entry.Position, t.journal.feedPosition)
 	host.dueSince, host.isAwaited, host.isResponsive = now-MaxLag, false, false
@@ -141,7 +142,10 @@ func (t *Tracker) limitHistory(now time.Duration) {
 func (t *Tracker) boundBufferStart(hasHadFeed bool) time.Duration {
 	h := &t.history
 	if hasHadFeed || t.wasFeedEmpty {
-		h.hasOldBuffer, h.hasChanged = true, h.hasChanged || h.hasOnlyNewBuffers() || !h.hasOldBuffer && h.clock.UncorrectedSince != nil
+		if !h.hasOldBuffer && h.clock.UncorrectedSince != nil { // Until this record, another outage would move the periods of this term too.
+			h.recordedAt = never
+		}
+		h.hasOldBuffer, h.hasChanged = true, h.hasChanged || h.hasOnlyNewBuffers()
 		return h.inherited.MinBufferStart
 	}
 	if !h.hasOldBuffer && !h.hasNewBuffer {
@@ -210,6 +214,7 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 		entry := recordedHost{
 			Registration: host.Registration, AcknowledgedAt: proof.AcknowledgedAt, VerifiedUntil: proof.VerifiedUntil, hostCoverage: host.hostCoverage,
 			IsFormer: host.Index == 0, IsAwaited: host.isAwaited, Position: host.getCursor().position,
+			IsDepartureUncorrected: host.HasLeft && host.isDepartureUncorrected && !t.IsClockCorrected(),
 		}
 		if successor := t.byKey[host.Key]; entry.IsFormer && successor != nil { // The log has its losses by now.
 			entry.IsSucceeded = host.isSucceeded || successor.isSynced && now-successor.startedAt >= MaxLag

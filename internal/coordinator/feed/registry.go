@@ -34,7 +34,7 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 	hadLeft, hasNewLoss := host.HasLeft, host.IsFirstIncarnation && !registration.IsFirstIncarnation && !hasSuccessor
 	if host.isSameDeparture(&registration) {
 		registration.LeftAt = host.LeftAt // A node that learns of a departure later dates it later.
-	} else if host.HasLeft {
+	} else if host.isDepartureUncorrected = true; host.HasLeft {
 		host.dueSince = min(host.dueSince, now)
 	}
 	t.countAddresses(host, -1)

@@ -34,6 +34,8 @@ type journalEntry struct {
 	// wasSilent says that the host was behind at the election, and has not answered since.
 	wasSilent       bool
 	isDepartureOpen bool
+	// isDepartureUncorrected says that LeftAt comes from an age, at a shard time that may have lacked an outage.
+	isDepartureUncorrected bool
 	// isSucceeded says that a later host with the name of this former one has reported its losses.
 	isSucceeded bool
 	closesAt    time.Duration // Of a retirement.
@@ -79,17 +81,17 @@ func (t *Tracker) appendSilence(dst []manifest.Exception, host *Host) []manifest
 		dst = append(dst, earlier)
 	}
 	if host.HasLeft {
-		exception.To = host.LeftAt
+		exception.To = t.boundDeparture(host)
 	}
 	if host.isRetired() {
 		exception.Proof.ReadUntil, exception.Scope = manifest.MaxTime, t.getScope(host)
-		if exception.Proof.VerifiedUntil >= host.LeftAt {
+		if exception.Proof.VerifiedUntil >= exception.To {
 			exception.Proof.VerifiedUntil = manifest.MaxTime
 		}
 	}
 	dst = append(dst, exception)
 	if host.IsExpired { // It may still serve requests, and so explain a gap.
-		exception.To, exception.Scope = host.LeftAt+model.LateWindow, manifest.ScopeGap
+		exception.To, exception.Scope = exception.To+model.LateWindow, manifest.ScopeGap
 		dst = append(dst, exception)
 	}
 	return dst

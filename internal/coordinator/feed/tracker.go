@@ -310,11 +310,11 @@ func (t *Tracker) HandlePause(duration time.Duration) {
 func (t *Tracker) HandleClockJump(now, missed time.Duration) coverage.ClockJump {
 	t.limitHistory(now)
 	t.journal.graceEndsAt = max(t.journal.graceEndsAt, now+leaderGrace)
-	for _, host := range t.hosts {
+	for _, host := range slices.Concat(t.hosts, t.history.formerHosts) {
 		if host == nil {
 			continue
 		}
-		if host.HasLeft && host.LeftAt > t.history.inherited.Time { // The record has the earlier departures.
+		if host.HasLeft && host.isDepartureUncorrected {
 			host.LeftAt += missed
 		}
 		if host.isSynced {

@@ -94,6 +94,9 @@ func (i *Interval) Concerns(id model.TraceID, facts *manifest.Facts) bool {
 	return isListed
 }
 
+// isEndedLag reports whether the interval was never in force. It describes a host that lagged, and that the watermark waited for.
+func (i *Interval) isEndedLag() bool { return i.AddedAt == i.RemovedAt }
+
 // ClockJump says that Missed was added to the shard time when that was At. The shard time had lacked it since From, because the
 // shard had been without a leader.
 type ClockJump struct {
@@ -139,6 +142,13 @@ func (l *Log) GetHandover() (_ Handover, exists bool) { return l.handover, len(l
 
 // GetSilences returns the hosts that are behind. The caller must not modify the result.
 func (l *Log) GetSilences() []Silence { return l.silences }
+
+// minUnreachableLag is the lag from which an overdue trace lists a host for which the watermark still waits.
+const minUnreachableLag = 2 * time.Second
+
+func (l *Log) isLagging(silence *Silence) bool {
+	return l.GetWatermark().Time-silence.Exceptions[0].Proof.ReadUntil >= minUnreachableLag
+}
 
 // GetClockJumps returns the corrections of the shard time. The caller must not modify the result.
 func (l *Log) GetClockJumps() []ClockJump { return l.clockJumps }
@@ -223,10 +233,17 @@ func (v View) AppendExceptions(dst []manifest.Exception, id model.TraceID, facts
 	return v.appendIntervals(dst, v.log.open, id, facts)
 }
 
-// WithLaterIntervals returns a view that has each interval of v or of any later version of the log.
-func (v View) WithLaterIntervals() View {
+// ListOverdueExceptions is AppendExceptions for a trace that can wait no longer. It adds the hosts that lag, and those that have been
+// behind since the view, because a host that has returned may have a pending report.
+func (v View) ListOverdueExceptions(id model.TraceID, facts *manifest.Facts) []manifest.Exception {
 	v.hasLaterIntervals = true
-	return v
+	exceptions := v.AppendExceptions(nil, id, facts)
+	for _, silence := range v.log.silences {
+		if v.log.isLagging(&silence) {
+			exceptions = append(exceptions, silence.Exceptions...)
+		}
+	}
+	return exceptions
 }
 
 func (v View) appendIntervals(dst []manifest.Exception, intervals []Interval, id model.TraceID, facts *manifest.Facts) []manifest.Exception {

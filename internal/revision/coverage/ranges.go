@@ -62,7 +62,7 @@ func (l *Log) GetCoveredPosition() int64 {
 // hasChanged reports whether an interval has been withdrawn at since or later, or added for traces that had been verified.
 func (l *Log) hasChanged(interval *Interval, since time.Duration) bool {
 	if interval.RemovedAt != manifest.MaxTime {
-		return interval.RemovedAt >= since
+		return interval.RemovedAt >= since && !interval.isEndedLag()
 	}
 	return interval.AddedAt >= since && !interval.GetLeastProof().Includes(l.findView(interval.AddedAt).GetWatermark().Proof)
 }

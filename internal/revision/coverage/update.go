@@ -13,6 +13,8 @@ import (
 const (
 	// historyDuration is the time for which the log keeps earlier versions. A host's return concerns the traces of the late window.
 	historyDuration = model.LateWindow + 5*time.Minute
+	// endedLagDuration is the time for which it keeps a lag that has ended. The reports of that host are stored by then.
+	endedLagDuration = time.Minute
 	// minWatermarkCount lets a quiet shard date the status of its older traces.
 	minWatermarkCount = 4096
 	// maxClosedCount bounds the snapshot to a few megabytes. A week of a fleet with a fault every minute has a sixth of it.
@@ -74,6 +76,9 @@ func (l *Log) Apply(now time.Duration, stored Range, update *Update) *Log {
 		next.clockJumps = slices.Concat(l.clockJumps, update.ClockJumps)
 	}
 	next.applyLosses(now, stored.End, update)
+	if watermark.DueUntil > previous.DueUntil { // Otherwise the leader is new or was paused, and every host seems to lag.
+		next.addEndedLags(now, update)
+	}
 	next.applySilences(now, stored.End, update)
 	next.forgetVersions(now)
 	next.closed = next.closed[sort.Search(len(next.closed), func(index int) bool { return next.closed[index].Positions.End > stored.Start }):]
@@ -124,11 +129,27 @@ func mergeExceptions(first, second manifest.Exception) manifest.Exception {
 	return first
 }
 
+// addEndedLags keeps the silences that update replaces, if their hosts lagged and were not listed.
+func (l *Log) addEndedLags(now time.Duration, update *Update) {
+	l.open = slices.Clip(l.open) // Earlier versions share it.
+	for _, changed := range update.Silences {
+		index, exists := slices.BinarySearchFunc(l.silences, changed.Host, func(silence Silence, host string) int { return strings.Compare(silence.Host, host) })
+		if !exists || l.silences[index].IsListed || !l.isLagging(&l.silences[index]) {
+			continue
+		}
+		for _, exception := range l.silences[index].Exceptions {
+			l.open = append(l.open, Interval{Exception: exception, WrittenUntil: manifest.MaxTime, AddedAt: now, RemovedAt: now})
+		}
+	}
+}
+
 func (l *Log) applySilences(now time.Duration, endPosition int64, update *Update) {
 	if len(l.open)+len(update.Silences) == 0 {
 		return
 	}
-	l.open = slices.DeleteFunc(slices.Clone(l.open), func(interval Interval) bool { return interval.RemovedAt < now-historyDuration })
+	l.open = slices.DeleteFunc(slices.Clone(l.open), func(interval Interval) bool {
+		return interval.RemovedAt < now-historyDuration || interval.isEndedLag() && interval.RemovedAt < now-endedLagDuration
+	})
 	isChanged := make(map[string]bool, len(update.Silences))
 	for index := range update.Silences {
 		isChanged[update.Silences[index].Host] = true

@@ -178,7 +178,8 @@ func (m *Manifest) HasGap() bool {
 
 // IterateUnverified yields the elements of m.Exceptions that apply to the trace.
 func (m *Manifest) IterateUnverified(yield func(*Exception) bool) {
-	hasGap := m.HasGap()
+	isExpired := func(exception Exception) bool { return exception.Scope == ScopeGap }
+	hasGap := slices.ContainsFunc(m.Exceptions, isExpired) && (m.HasGap() || m.HasSuspectHost())
 	for index := range m.Exceptions {
 		if exception := &m.Exceptions[index]; exception.AppliesTo(&m.Facts, hasGap) && !yield(exception) {
 			return

@@ -20,48 +20,13 @@ const (
 
 // GetGap returns what the records of a judged trace with spanCount spans show.
 func GetGap(judged *manifest.Manifest, spanCount uint32) model.Gap {
-	if judged.HasConfirmedLoss() {
+	switch {
+	case judged.HasConfirmedLoss():
 		return model.GapConfirmed
-	}
-	if spanCount == 0 || judged.HasGap() {
+	case spanCount == 0 || judged.HasGap() || judged.HasSuspectHost():
 		return model.GapSuspected
 	}
-	for exception := range judged.IterateUnverified {
-		if exception.Scope == manifest.ScopeOverwrite || isSuspect(judged, exception) {
-			return model.GapSuspected
-		}
-	}
-	for _, gap := range judged.Gaps { // An earlier release listed the unverified hosts there.
-		if gap.Cause == manifest.CauseUnverified && isOrigin(judged, gap.Host) && findHost(judged, gap.Host) == nil {
-			return model.GapSuspected
-		}
-	}
 	return model.GapNone
-}
-
-// isSuspect reports whether the records show that an unverified host lacks something. The trigger shows that of an origin with no
-// record. A host's counts show nothing if it lost a part of its buffer before it was read, which may have had the visits that they count.
-func isSuspect(stored *manifest.Manifest, exception *manifest.Exception) bool {
-	host := findHost(stored, exception.Host)
-	if host == nil {
-		return isOrigin(stored, exception.Host)
-	}
-	if exception.IsOverflow { // A span of a visit with no start and no end makes up for an absent span in the counts.
-		return host.VisitCount > 0 && !exception.Proof.Covers(&stored.Facts) && exception.To >= stored.Facts.GetInteriorStart()
-	}
-	hasLostVisits := exception.Reason == model.ReasonHistoryExpired || exception.Reason == model.ReasonBufferLost && exception.To <= stored.Facts.WrittenAt
-	return hasLostVisits && host.Flags&manifest.HostUncounted == 0 && exception.To >= stored.Facts.GetInteriorStart()
-}
-
-func findHost(stored *manifest.Manifest, name string) *manifest.Host {
-	if index := slices.IndexFunc(stored.Hosts, func(host manifest.Host) bool { return host.Name == name }); index >= 0 {
-		return &stored.Hosts[index]
-	}
-	return nil
-}
-
-func isOrigin(stored *manifest.Manifest, name string) bool {
-	return slices.ContainsFunc(stored.Triggers, func(trigger model.Trigger) bool { return trigger.Host == name && !trigger.FromCoordinator })
 }
 
 // addExceptions leaves in stored.Exceptions those of its own and of overlapping that apply. It gives each gap that one of them explains

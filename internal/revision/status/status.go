@@ -28,9 +28,6 @@ import (
 // MaxDelay is the time from a trigger after which its status is due. It leaves a second of the promised 40 s for the commit.
 const MaxDelay = 39 * time.Second
 
-// minUnreachableLag is the lag from which an overdue trace lists a host for which the watermark still waits.
-const minUnreachableLag = 2 * time.Second
-
 // Phase says how far the verification of a trace is.
 type Phase uint8
 
@@ -111,6 +108,9 @@ func Judge(id model.TraceID, stored *manifest.Manifest, state State) Phase {
 		if newTrigger != nil || !handover.Current.Covers(&stored.Facts) || stored.ComputeStatus() == model.StatusComplete {
 			stored.Gaps = append(stored.Gaps, describeOverdue(stored, newTrigger))
 		}
+		if newTrigger != nil || handover.Current.VerifiedUntil < stored.Facts.End {
+			addExporterHosts(stored)
+		}
 		stored.Status = model.StatusIncomplete
 	case PhaseSettled:
 		stored.FinishedAtUnixMicro = cmp.Or(stored.FinishedAtUnixMicro, stored.StoredAtUnixMicro)
@@ -135,13 +135,7 @@ func applyCoverage(id model.TraceID, stored *manifest.Manifest, state State) Pha
 		*stored = judged
 		return PhaseUnsettled
 	}
-	exceptions := view.WithLaterIntervals().AppendExceptions(nil, id, facts) // A host that has returned may have a pending report.
-	for _, silence := range state.Log.GetSilences() {
-		if latest.Time-silence.Exceptions[0].Proof.ReadUntil >= minUnreachableLag {
-			exceptions = append(exceptions, silence.Exceptions...)
-		}
-	}
-	addExceptions(stored, exceptions)
+	addExceptions(stored, view.ListOverdueExceptions(id, facts))
 	stored.FinishedAtUnixMicro = stored.StoredAtUnixMicro + max(facts.DueFrom+MaxDelay-facts.WrittenAt, 0).Microseconds()
 	return PhaseOverdue
 }
@@ -160,6 +154,16 @@ func describeOverdue(stored *manifest.Manifest, newTrigger *model.Trigger) manif
 		entry.Host = stored.Triggers[0].Host
 	}
 	return entry
+}
+
+// addExporterHosts follows describeOverdue. It names each other host of the trace with a stock SDK, whose exporter may still hold a span.
+func addExporterHosts(stored *manifest.Manifest) {
+	first := stored.Gaps[len(stored.Gaps)-1]
+	for index := range stored.Hosts {
+		if host := &stored.Hosts[index]; host.Flags&manifest.HostUncounted != 0 && host.Name != first.Host {
+			stored.Gaps = append(stored.Gaps, manifest.Missing{Host: host.Name, Reason: first.Reason, Cause: first.Cause})
+		}
+	}
 }
 
 // JudgeRevision applies Judge to the last revision of a trace, and also sets the gap in its header.
