@@ -24,7 +24,7 @@ between revisions. It gained checks of `gap`, of `stored: false`, and that a sea
 | A host that expired before the request is no longer listed when the gap closes. | Intended. It was bug F4. |
 | A trace that is triggered every few seconds has one status for all triggers, within 40 s of the first. | There are no rounds. |
 | A whole trace that is pending at an election lists a host that has just failed. | A marker does not say which hosts reported. It happened in 1 of 16,000 schedules. |
-| An overdue trace that is pending may name the wrong host as `still_running`. | The same |
+| An overdue trace that waits for a slow load may name the wrong host as `still_running`. | The same |
 
 The simulation found these faults in the first version:
 
@@ -34,3 +34,31 @@ The simulation found these faults in the first version:
 - The leader judged an earlier status by an update that a trigger had overtaken in the log.
 - A match of a host that had just returned got no request, and a provisional pin sends no reminder.
 - A corrected clock moved the periods of stored revisions, but not the leader's summary of them.
+
+## The oracle's exemptions
+
+| Exemption | Outcome |
+|---|---|
+| `isPendingAfterFault` | Removed. It was needed in 1 of 30,000 schedules: a host lagged for under 10 s, and returned while a trace was overdue. The log had forgotten the lag, so the trace named a healthy host. The log now keeps an ended lag for a minute. |
+| `mayBeInExporter` | Narrowed to a host with no span in the trace. An overdue trace now lists its own hosts with a stock SDK (seed 40977). |
+| `mayHaveLostReport` | Kept. A marker that names its hosts was considered: it costs a log entry for each late report, of which a storm has about 2.3 per trace, and a reminder of a stored pin would still look like a late span. |
+
+Seed 38520 listed an expired host only for a dangling record, and not for an origin with no record. Both now count as a gap. Seed 58236 was a fault of the simulated host, which
+lacked the agent's 30 minutes after which a waiting pin asks for its grant.
+
+## The extended schedules
+
+`TestExtendedSimulation` adds service names, edge requests, idle exporters, resubmissions, overflows, slow loads, and a shard time that lacks each outage until a host corrects it.
+It also reaches a parked trace with no manifest, in 9 of 2,000 schedules. It found these faults, and `outage_test.go` has most of the cases.
+
+| Fault | Result | Fix |
+|---|---|---|
+| A departure during an outage was converted on the old clock. The jump moved it only if it followed the last record, which it rarely did. | A partial trace omitted a host that had retired, and could be `complete`. | Each host says whether its departure is corrected. |
+| Until the jump, that departure preceded the traces from before the outage. | A trace with an unreachable host read `complete` for a moment. | It counts from the start of the term until then. |
+| A host returned 10 to 10.5 minutes after a trigger and reported an overwrite. The feed still had the key, but the log took only the late window. | A partial trace became `complete`. | The overwrites of a replay reach back to the host's last answer. |
+| An idle exporter's host dropped its role with the first new span, and then crashed with a second one in the exporter. | A partial trace stayed `complete`. | The role lasts one more export wait. |
+| A reader moved a period by a clock jump that the leader had already applied. | The status took up to 60 s more, and a search by status omitted the trace. | The leader waits for the reader's end. |
+| A resubmission whose load took over a minute renewed the key. | A whole trace listed a host that had failed since. | Only a new trigger needs fresh answers. |
+| A loss in the answer to a replay was dated from a section on the old clock. | An overflow listed its host in traces that were no longer watched. | It is dated from the host's own bound of the shard time. |
+
+One kind of failure remains, in about 1 of 30,000 schedules: a trace with no span is triggered over 10 minutes after its request, and later drops its `not_found` entry (W24).

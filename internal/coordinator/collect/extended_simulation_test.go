@@ -59,6 +59,11 @@ func (s *randomSchedule) stopAllLeaders(duration time.Duration) {
 	s.recordLeaderFault(duration)
 	s.endsAt, s.pausedUntil, s.hasHadOutage = max(s.endsAt, s.now+duration), s.now+duration+1, true
 	s.scheduleAt(s.now+duration, s.electLeader)
+	for _, trace := range s.traces {
+		if trace.slowLoadEndsAt > s.now { // The next leader loads it again.
+			trace.slowLoadEndsAt += duration
+		}
+	}
 }
 
 // delayLoads makes the answers to a key older than the tracker's memory of overwrites, and sometimes than the feed's memory of the key.

@@ -31,3 +31,15 @@ func TestLostBufferIsListedAfterTheReturnOfAnArchivedHost(t *testing.T) {
 		})
 	}
 }
+
+func TestHostThatReturnsJustAfterTheLateWindowWithAnOverwriteStaysListed(t *testing.T) {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.callHost(s.b, simulatedCall{isUnrecorded: true})
+	s.scheduleAt(requestEnd+time.Millisecond*100, func() { s.b.setConnected(false) })
+	s.triggerAfterRequest()
+	s.requireTrace(time.Minute, "incomplete with 1 spans, b unreachable")
+	s.b.evictSummaries()
+	s.runUntil(model.LateWindow + 10*time.Second)
+	s.b.setConnected(true)
+	s.requireTrace(10*time.Second, "incomplete with 1 spans, b history_expired")
+}

@@ -50,17 +50,21 @@ func TestHostThatExpiresInAnOutageStaysListedUntilTheClockIsCorrected(t *testing
 	s.requireTrace(20*time.Second, "incomplete with 1 spans, d unreachable")
 }
 
-// The late span ends the period at a time that a later, small jump moves again when the trace is read.
-func TestPeriodThatEndsBetweenTwoClockJumpsGetsItsStatus(t *testing.T) {
+// The leader moves the end of the period by the jump, and a reader moves it again. The watermark must reach the reader's end.
+func TestPeriodThatEndsBeforeAShortClockJumpGetsItsStatus(t *testing.T) {
+	const missed = 200 * time.Millisecond
 	s := newFixedSchedule(t, model.InputLibrary)
-	s.addTriggeredRequest()
-	s.runOutage(time.Minute)
-	s.runFor(time.Second)
+	s.callHost(s.b, simulatedCall{isMessage: true})
+	s.b.extraDelay = 2 * missed
+	s.runUntil(3 * time.Second)
+	s.engine.SetDataBudget(0)
 	s.trigger("a")
-	s.runFor(2 * time.Millisecond)
-	s.shardLag -= 200 * time.Millisecond
-	s.engine.HandleClockJump(s.getShardTime(), 200*time.Millisecond)
-	s.requireTrace(2*time.Second, "complete with 1 spans")
+	s.runFor(time.Second)
+	s.shardLag -= missed
+	s.engine.HandleClockJump(s.getShardTime(), missed)
+	s.b.extraDelay = 0
+	s.engine.SetDataBudget(s.budget)
+	s.requireTrace(10*time.Second, "complete with 2 spans")
 }
 
 func TestOverwriteThatTheTrackerForgetsDuringALoadIsListed(t *testing.T) {

@@ -54,7 +54,11 @@ func (t *Tracker) recordOverwrites(host *Host, ack *model.FeedAck) {
 			hashes = append(hashes, overwritten.Hash)
 		}
 	}
-	t.journal.addOverwrites(host.Name, t.summary.refreshedAt-model.LateWindow, hashes)
+	since := t.summary.refreshedAt - model.LateWindow
+	if ack.IsReplay { // The feed keeps a key for longer than the late window.
+		since = min(since, max(proof.AcknowledgedAt, t.options.Log.getLastDiscarded().time))
+	}
+	t.journal.addOverwrites(host.Name, since, hashes)
 }
 
 // ListOverwrites returns the hosts that have overwritten records of a trace, however old those were.
