@@ -40,7 +40,7 @@ The simulation found these faults in the first version:
 | Exemption | Outcome |
 |---|---|
 | `isPendingAfterFault` | Removed. It was needed in 1 of 30,000 schedules: a host lagged for under 10 s, and returned while a trace was overdue. The log had forgotten the lag, so the trace named a healthy host. The log now keeps an ended lag for a minute. |
-| `mayBeInExporter` | Narrowed to a host with no span in the trace. An overdue trace now lists its own hosts with a stock SDK (seed 40977). |
+| `mayBeInExporter` | Narrowed to a span that follows the trigger, or a host with no span in the trace. After a late trigger, an overdue trace lists its own hosts with a stock SDK (seed 40977). To list them after any late record was built and removed, because that is the false alarm of W11. |
 | `mayHaveLostReport` | Kept. A marker that names its hosts was considered: it costs a log entry for each late report, of which a storm has about 2.3 per trace, and a reminder of a stored pin would still look like a late span. |
 
 Seed 38520 listed an expired host only for a dangling record, and not for an origin with no record. Both now count as a gap. Seed 58236 was a fault of the simulated host, which

@@ -14,6 +14,7 @@ package feed
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
