@@ -24,6 +24,12 @@ const (
 	// within twice that, and keeps the scatter of an overload from adding load.
 	earlyRepetitionInterval = 30 * time.Second
 	earlyRepetitionBurst    = 4
+
+	// On a congested network every write is slow, so repetitions add at most a few percent to the bytes of a storm. The burst covers
+	// the writes that are in flight when one node stops. Each costs at least minRepeatedBytes, because it ends a connection.
+	repeatedBytesPerSecond = 2 << 20
+	repeatedBurstBytes     = 32 << 20
+	minRepeatedBytes       = 256 << 10
 )
 
 var errUnusualLatency = errors.New("write takes longer than usual")
@@ -35,11 +41,23 @@ func (c *Cluster) recordLatency(name string, latency time.Duration) {
 	}
 }
 
-// avoidSlowNode reports whether a write that has waited this long for pending should be repeated on other nodes.
-func (c *Cluster) avoidSlowNode(pending []catalog.Fragment, waited time.Duration) bool {
+// shouldRepeatWrite reports whether a stripe that has waited this long for pending should be written to other nodes. While most of its
+// pieces are pending on nodes that answer polls, the cause is the leader or the network, and other nodes would not help.
+func (c *Cluster) shouldRepeatWrite(allocated *allocation, pending []catalog.Fragment, waited time.Duration) bool {
+	hasDownNode := false
 	for _, stored := range pending {
 		c.recordLatency(stored.Node, waited)
+		hasDownNode = hasDownNode || !c.getNode(stored.Node).isUp
 	}
+	if 2*len(pending) > len(allocated.Fragments) && !hasDownNode {
+		return false
+	}
+	dataBytes := int(allocated.extent.Length()) * allocated.DataCount
+	return c.avoidSlowNode(pending, waited) && c.repeatedBytes.AllowN(time.Now(), min(max(dataBytes, minRepeatedBytes), repeatedBurstBytes))
+}
+
+// avoidSlowNode reports whether one of the nodes for which a write has waited this long is avoided from now on.
+func (c *Cluster) avoidSlowNode(pending []catalog.Fragment, waited time.Duration) bool {
 	now := time.Now()
 	return slices.ContainsFunc(pending, func(stored catalog.Fragment) bool {
 		if node := c.getNode(stored.Node); !node.isResponsive(now) {

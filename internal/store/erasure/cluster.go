@@ -78,6 +78,7 @@ type Cluster struct {
 	latencies        latencyTracker
 	shares           shareTracker
 	earlyRepetitions *rate.Limiter
+	repeatedBytes    *rate.Limiter
 	polls            sync.WaitGroup
 
 	mutex     sync.Mutex
@@ -101,7 +102,8 @@ func NewCluster(options ClusterOptions) *Cluster {
 	return &Cluster{
 		ClusterOptions: options, incarnation: rand.Uint64(), rebuilds: semaphore.NewWeighted(rebuildCount * smallBlobsPerRebuild),
 		shares: shareTracker{slack: options.MinSlowDelay / shareSlackDivisor}, earlyRepetitions: rate.NewLimiter(rate.Every(earlyRepetitionInterval), earlyRepetitionBurst),
-		placement: &placement{}, nodes: make(map[string]*nodeState), shards: make(map[*Shard]bool), confirmedShards: make(map[int]bool),
+		repeatedBytes: rate.NewLimiter(repeatedBytesPerSecond, repeatedBurstBytes),
+		placement:     &placement{}, nodes: make(map[string]*nodeState), shards: make(map[*Shard]bool), confirmedShards: make(map[int]bool),
 	}
 }
 
@@ -136,6 +138,7 @@ func (c *Cluster) addNodeLocked(name, address string) *nodeState {
 	}
 	node = &nodeState{lastSeenAt: time.Now(), holder: &fragment.Holder{
 		Name: name, Address: address, Network: c.Network, Streams: make(peer.StreamPool, maxIdleStreamCount),
+		InFlight: semaphore.NewWeighted(fragment.MaxInFlightBytes),
 	}}
 	if name == c.LocalName {
 		node.holder.Local = c.Disk

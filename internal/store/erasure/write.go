@@ -95,7 +95,7 @@ func (s *Shard) writePieces(ctx context.Context, allocated *allocation, pieces [
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-slowTimer.C:
-			if s.cluster.avoidSlowNode(pending, time.Since(startTime)-sizeDelay) {
+			if s.cluster.shouldRepeatWrite(allocated, pending, time.Since(startTime)-sizeDelay) {
 				for _, stored := range pending {
 					latencies = append(latencies, pieceLatency{stored.Node, time.Since(startTime)})
 				}

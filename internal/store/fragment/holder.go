@@ -12,13 +12,20 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 )
 
-const callTimeout = time.Minute
+const (
+	callTimeout = time.Minute
+	// MaxInFlightBytes bounds the pieces on their way to one node, except that one of any size may be. Each has its own connection, so
+	// without a bound a slow network would get more of them, at the expense of Raft and the feed. It allows 100 MB/s at 40 ms per piece.
+	MaxInFlightBytes = 4 << 20
+)
 
 // Range selects the bytes of a file that Holder.Read puts into Buffer.
 type Range struct {
@@ -32,6 +39,7 @@ type Holder struct {
 	Name, Address string
 	Network       *transport.Network
 	Streams       peer.StreamPool
+	InFlight      *semaphore.Weighted // Of MaxInFlightBytes.
 	// Local is set if the node is this process.
 	Local *Disk
 }
@@ -46,6 +54,11 @@ func (h *Holder) Append(ctx context.Context, header Header, body []byte) error {
 	if h.Local != nil {
 		return h.Local.writePiece(&header, encoded, body)
 	}
+	weight := min(header.Extent.Length(), MaxInFlightBytes)
+	if err := h.InFlight.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer h.InFlight.Release(weight)
 	return h.Streams.Send(ctx, func(ctx context.Context) (net.Conn, error) {
 		return h.Network.DialStream(ctx, h.Address, h.formatPath("append"))
 	}, encoded, body)
