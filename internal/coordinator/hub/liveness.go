@@ -28,14 +28,14 @@ func (h *Hub) monitorLinks() {
 		}
 		schedulingDelay := measureSchedulingDelay(dueAt)
 		h.mutex.Lock()
+		for _, l := range h.links {
+			l.checkSilenceLocked()
+		}
+		h.updateTimeoutScaleLocked()
 		if h.probeLinksLocked(keepalive, schedulingDelay) {
 			h.logger.Warn("network health changed", "slow", h.health.IsSlow(), "delay", h.GetNetworkDelay())
 			h.linksChanged.Notify()
 			h.healthChanged.Notify()
-		}
-		h.updateTimeoutScaleLocked()
-		for _, l := range h.links {
-			l.checkSilenceLocked()
 		}
 		for s := range h.streams {
 			if s.isLink {
@@ -51,7 +51,7 @@ func (h *Hub) monitorLinks() {
 func (h *Hub) updateTimeoutScaleLocked() {
 	roundTrips := make([]time.Duration, 0, len(h.links))
 	for _, l := range h.links {
-		if roundTrip := l.prober.getAnsweredRoundTrip(); roundTrip > 0 {
+		if roundTrip := l.prober.measureLiveRoundTrip(l.silentTickCount == 0); roundTrip > 0 {
 			roundTrips = append(roundTrips, roundTrip)
 		}
 	}

@@ -22,6 +22,8 @@ type prober struct {
 	peerDelay time.Duration
 	// previousRoundTrip precedes roundTrip.
 	previousRoundTrip time.Duration
+	// overtakenTime sums the intervals in which other input has arrived, but not the answer to the probe in flight.
+	overtakenTime time.Duration
 
 	// An answer waits while the link's reader handles the frames before it.
 	handlingSince      time.Time     // Zero while the reader waits for a frame.
@@ -50,16 +52,20 @@ func (p *prober) handleAnswer(body []byte) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.updateHandlingTimeLocked()
-	p.previousRoundTrip = p.roundTrip
+	p.previousRoundTrip, p.overtakenTime = p.roundTrip, 0
 	p.roundTrip, p.answerHandlingTime, p.sentAt = time.Since(p.sentAt), p.handlingTime, time.Time{}
 	return wire.DecodeProbe(body, &p.peerDelay)
 }
 
-// getAnsweredRoundTrip returns the lower of the last two round trips, which a pause of either node does not raise. It is zero before those.
-func (p *prober) getAnsweredRoundTrip() time.Duration {
+// measureLiveRoundTrip ends a health.Interval, and returns a round trip that neither a pause nor a partition raises. That is the
+// lower of the last two, or overtakenTime, which shows a sudden congestion sooner. It is zero on a new link.
+func (p *prober) measureLiveRoundTrip(hasInput bool) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return min(p.roundTrip, p.previousRoundTrip)
+	if hasInput && !p.sentAt.IsZero() {
+		p.overtakenTime += health.Interval
+	}
+	return max(min(p.roundTrip, p.previousRoundTrip), p.overtakenTime)
 }
 
 // takeSample adds a sample to path, and reports whether the caller must send the next probe.

@@ -22,7 +22,7 @@ type TimeoutScale struct {
 	unneededTime  time.Duration
 }
 
-// Update ends an Interval, and reports whether the factor has changed. roundTrips has one for each link, of probes that were answered:
+// Update ends an Interval, and reports whether the factor has changed. roundTrips has one for each link, measured while it carried input:
 // a failed peer or a partition must not delay its own detection. The lower median counts, so neither does one slow peer.
 func (s *TimeoutScale) Update(roundTrips []time.Duration) (hasChanged bool) {
 	neededCount := 0
