@@ -120,6 +120,7 @@ func (sink *librarySink) checkSource(source *otlp.Source) checkedSource {
 		sink.sourceBytes += len(source.Resource) + len(source.Scope)
 		if checked.source = source; otlp.ValidateSource(source) == nil {
 			checked.prepared = rules.NewSource(source)
+			checked.prepared.IsFromQueue = true
 			sink.pipeline.runLocked(func() { sink.pipeline.registerServiceLocked(checked.prepared.GetService()) })
 		}
 		sink.sources[source] = checked

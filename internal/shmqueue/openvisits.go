@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 const (
@@ -27,13 +28,25 @@ type visitBucket struct {
 // A full bucket forgets a visit. That costs only time: the visit stays open, and its trace waits for the coordinator's timeout.
 type openVisitTable []visitBucket
 
+func (table openVisitTable) getBuckets(event *model.Event) (recent, other *visitBucket) {
+	hash := (binary.LittleEndian.Uint64(event.TraceID[:]) ^ binary.BigEndian.Uint64(event.TraceID[8:]) + event.VisitID) * hashMultiplier >> 32
+	return &table[hash*uint64(min(len(table), recentBucketCount))>>32], &table[uint64(uint16(hash))*uint64(len(table))>>16]
+}
+
+// prefetchVisit loads what applyEvent reads if more visits are open than the recent buckets hold.
+func (table openVisitTable) prefetchVisit(event *model.Event) {
+	if event.Kind != model.EventCall {
+		_, other := table.getBuckets(event)
+		prefetch.LoadValue(other)
+	}
+}
+
 // applyEvent adds the visit that event starts, or removes the one that it ends.
 func (table openVisitTable) applyEvent(event *model.Event) {
 	if event.Kind == model.EventCall {
 		return
 	}
-	hash := (binary.LittleEndian.Uint64(event.TraceID[:]) ^ binary.BigEndian.Uint64(event.TraceID[8:]) + event.VisitID) * hashMultiplier >> 32
-	recent, other := &table[hash*uint64(min(len(table), recentBucketCount))>>32], &table[uint64(uint16(hash))*uint64(len(table))>>16]
+	recent, other := table.getBuckets(event)
 	switch {
 	case event.Kind != model.EventVisitStart:
 		if !recent.removeVisit(event) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -19,7 +20,11 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
-const chunkBytes = 2 * maxPayloadBytes
+const (
+	chunkBytes = 2 * maxPayloadBytes
+	// maxChunkEventCount bounds the memory of the decoded events of a chunk.
+	maxChunkEventCount = 512
+)
 
 var (
 	errMemoryFault = errors.New("memory fault: the queue file was truncated")
@@ -154,14 +159,15 @@ func (q *queueReader) resolveSource(offset uint16) *otlp.Source {
 // drainer holds the state that all queues share during a drain.
 type drainer struct {
 	assembler
-	chunk              [chunkBytes]byte
-	event              model.Event
-	record             counted.Record
-	traceIDs           []model.TraceID
-	startedAt          time.Time                      // Of the current pass.
-	backlogAge         time.Duration                  // Of the oldest backlog that the pass found.
-	key                atomic.Pointer[breadcrumb.Key] // It verifies the breadcrumbs in lines.
-	invalidRecordCount atomic.Uint64
+	chunk               [chunkBytes]byte
+	event               model.Event
+	events              []counted.Record // Of the current chunk.
+	deliveredEventCount int
+	traceIDs            []model.TraceID
+	startedAt           time.Time                      // Of the current pass.
+	backlogAge          time.Duration                  // Of the oldest backlog that the pass found.
+	key                 atomic.Pointer[breadcrumb.Key] // It verifies the breadcrumbs in lines.
+	invalidRecordCount  atomic.Uint64
 }
 
 // drainQueue delivers the records that were published when the pass reached the queue. The caller guards against memory
@@ -301,7 +307,7 @@ func (d *drainer) drainChunk(q *queueReader, subqueueIndex int, head uint64, sin
 	subqueue := &q.subqueues[subqueueIndex]
 	chunk := d.chunk[:min(head-subqueue.position, chunkBytes)]
 	subqueue.copyOut(chunk, subqueue.position)
-	if chunk = d.scanChunk(chunk, q.getMaxSourceChangeCount()); len(chunk) == 0 {
+	if chunk = d.scanChunk(q, chunk); len(chunk) == 0 {
 		return fmt.Errorf("record of subqueue %d at position=%d exceeds head=%d or the size limit", subqueueIndex, subqueue.position, head)
 	}
 	defer sink.Flush() // Also after a memory fault, because the next chunk overwrites the spans.
@@ -376,31 +382,36 @@ func (q *queueReader) getMaxSourceChangeCount() int {
 	return 2 * chunkBytes / max(len(q.resource), 1)
 }
 
-// scanChunk returns the whole records at the start of chunk, and sets traceIDs without consecutive repeats. It stops after
-// a fragmented span, whose Flush would end the validity of later inspected spans, and after maxChangeCount changes of the source.
-func (d *drainer) scanChunk(chunk []byte, maxChangeCount int) []byte {
-	ids, offset, lastSourceOffset := d.traceIDs[:0], 0, -1
+// scanChunk returns the whole records at the start of chunk, sets traceIDs without consecutive repeats, and decodes the events and
+// lines, so the sink need not be locked for that. It stops after a fragmented span, whose Flush would end the validity of later
+// inspected spans, and at the limits on events and on changes of the source.
+func (d *drainer) scanChunk(q *queueReader, chunk []byte) []byte {
+	ids, offset := d.traceIDs[:0], 0
+	lastSourceOffset, maxChangeCount := -1, q.getMaxSourceChangeCount()
+	d.events, d.deliveredEventCount = d.events[:0], 0
 	for offset+recordHeaderBytes <= len(chunk) {
 		kind, recordBytes := parseRecordHeader(chunk[offset:])
 		if offset+recordBytes > len(chunk) {
 			break
 		}
-		// A later fragment has no trace ID, so it costs one useless prefetch.
-		if recordBytes >= recordHeaderBytes+traceIDBytes {
-			id := model.TraceID(chunk[offset+recordHeaderBytes:])
-			if kind == recordLine {
-				id = counted.ParseTraceID(chunk[offset+recordHeaderBytes : offset+recordBytes])
-			}
-			if len(ids) == 0 || id != ids[len(ids)-1] {
-				ids = append(ids, id)
-			}
+		var id model.TraceID
+		payload := chunk[offset+recordHeaderBytes : offset+recordBytes]
+		if kind == recordEvent || kind == recordLine {
+			event := d.decodeNextEvent(kind, payload)
+			q.openVisits.prefetchVisit(event)
+			id = event.TraceID
+		} else if len(payload) >= traceIDBytes { // A later fragment has no trace ID, so it costs one useless prefetch.
+			id = model.TraceID(payload)
 		}
-		if kind == recordSpan && recordBytes >= recordHeaderBytes+spanPrefixBytes {
-			if sourceOffset := int(binary.LittleEndian.Uint16(chunk[offset+recordHeaderBytes+traceIDBytes:])); sourceOffset != lastSourceOffset {
+		if id != (model.TraceID{}) && (len(ids) == 0 || id != ids[len(ids)-1]) {
+			ids = append(ids, id)
+		}
+		if kind == recordSpan && len(payload) >= spanPrefixBytes {
+			if sourceOffset := int(binary.LittleEndian.Uint16(payload[traceIDBytes:])); sourceOffset != lastSourceOffset {
 				lastSourceOffset, maxChangeCount = sourceOffset, maxChangeCount-1
 			}
 		}
-		if offset += recordBytes; kind == recordLastFragment || maxChangeCount == 0 {
+		if offset += recordBytes; kind == recordLastFragment || maxChangeCount == 0 || len(d.events) == maxChunkEventCount {
 			break
 		}
 	}
@@ -408,19 +419,25 @@ func (d *drainer) scanChunk(chunk []byte, maxChangeCount int) []byte {
 	return chunk[:offset]
 }
 
+// decodeNextEvent appends to d.events. An invalid event record becomes the zero value.
+func (d *drainer) decodeNextEvent(kind recordKind, payload []byte) *model.Event {
+	d.events = slices.Grow(d.events, 1)[:len(d.events)+1]
+	record := &d.events[len(d.events)-1]
+	if kind == recordLine {
+		record.Parse(payload, d.key.Load())
+	} else if !decodeEvent(payload, &record.Event) {
+		*record = counted.Record{}
+	}
+	return &record.Event
+}
+
 // deliverRecord reports whether the record was valid.
 func (d *drainer) deliverRecord(q *queueReader, subqueue *subqueueReader, kind recordKind, payload []byte, sink Sink) bool {
 	switch kind {
 	case recordSpan:
 		return deliverSpan(q, payload, sink)
-	case recordEvent:
-		if !decodeEvent(payload, &d.event) {
-			return false
-		}
-		q.deliverEvent(&d.event, sink)
-		return true
-	case recordLine:
-		return d.deliverLine(q, payload, sink)
+	case recordEvent, recordLine:
+		return d.deliverNextEvent(q, sink)
 	case recordFrame:
 		return q.isNamed
 	case recordDropped:
@@ -437,9 +454,9 @@ func (q *queueReader) deliverEvent(event *model.Event, sink Sink) {
 	sink.AddEvent(event)
 }
 
-func (d *drainer) deliverLine(q *queueReader, line []byte, sink Sink) bool {
-	record := &d.record
-	record.Parse(line, d.key.Load())
+func (d *drainer) deliverNextEvent(q *queueReader, sink Sink) bool {
+	record := &d.events[d.deliveredEventCount]
+	d.deliveredEventCount++
 	switch {
 	case record.Event.Kind != 0:
 		q.deliverEvent(&record.Event, sink)

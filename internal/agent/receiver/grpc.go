@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
@@ -60,6 +61,7 @@ func (receiver *Receiver) NewGRPCServer(authorize func(authorization, clientAddr
 		grpc.MaxHeaderListSize(MaxHeaderBytes),
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.NumStreamWorkers(1),
+		experimental.BufferPool(new(framePool)),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),

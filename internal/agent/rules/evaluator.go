@@ -141,7 +141,7 @@ func (rule *compiledRule) matchSpan() bool {
 func (evaluator *Evaluator) addToHistory() {
 	if view := &evaluator.view; !view.isInHistory {
 		view.isInHistory = true
-		evaluator.histories.addTrace(view.getOperationHash(), view.fields.TraceID, view.fields.SpanID)
+		evaluator.histories.addTrace(view.getOperationHash(), view.fields, !view.source.IsFromQueue)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
@@ -78,24 +79,29 @@ const maxSpanCounterBytes = 128 << 10
 type pendingRequest struct {
 	operation uint64
 	id        model.TraceID
-	spanHash  uint64
+	spanHash  uint64 // Zero for a span that cannot be a copy.
 }
 
-func (table *historyTable) addTrace(operation uint64, id model.TraceID, spanID [8]byte) {
+func (table *historyTable) addTrace(operation uint64, fields *otlp.SpanFields, mayBeCopy bool) {
 	const batchSize = 1024
-	spanHash := extendHash(operation^id.Hash(), spanID[:])
-	if table.pending = append(table.pending, pendingRequest{operation, id, spanHash}); len(table.pending) == batchSize {
+	table.pending = slices.Grow(table.pending, 1)[:len(table.pending)+1]
+	request := &table.pending[len(table.pending)-1]
+	request.operation, request.id, request.spanHash = operation, fields.TraceID, 0
+	if mayBeCopy {
+		request.spanHash = extendHash(operation^fields.TraceID.Hash(), fields.SpanID[:])
+	}
+	if len(table.pending) == batchSize {
 		table.applyPending()
 	}
 }
 
 func (table *historyTable) applyPending() {
 	const prefetchDistance = 16
-	for index, request := range table.pending {
-		if index+prefetchDistance < len(table.pending) {
-			prefetch.LoadSlice(table.spans.getSet(table.pending[index+prefetchDistance].spanHash)[:1])
+	for index := range table.pending {
+		if ahead := index + prefetchDistance; ahead < len(table.pending) && table.pending[ahead].spanHash != 0 {
+			prefetch.LoadSlice(table.spans.getSet(table.pending[ahead].spanHash)[:1])
 		}
-		if table.spans.addCall(request.spanHash) == 1 {
+		if request := &table.pending[index]; request.spanHash == 0 || table.spans.addCall(request.spanHash) == 1 {
 			table.getHistory(request.operation).addTrace(request.id)
 		}
 	}

@@ -17,6 +17,8 @@ const (
 // Source is a resource and scope with the values that rules read from them. Only one Evaluator may use it.
 type Source struct {
 	*otlp.Source
+	// IsFromQueue says that no span of the source arrives twice.
+	IsFromQueue bool
 	serviceName string
 	serviceHash uint64
 	plan        *servicePlan // Nil before its first span.

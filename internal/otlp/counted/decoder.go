@@ -138,12 +138,6 @@ func (record *Record) Parse(line []byte, key *breadcrumb.Key) {
 	}
 }
 
-// ParseTraceID returns the trace ID of a line S, E or C, and any value for another line.
-func ParseTraceID(line []byte) (id model.TraceID) {
-	(&fieldReader{rest: line[min(2, len(line)):]}).readTraceID(&id)
-	return id
-}
-
 // fieldReader splits one line. Once isMalformed is set, its results have no meaning.
 type fieldReader struct {
 	rest        []byte
