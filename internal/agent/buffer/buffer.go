@@ -90,6 +90,7 @@ type Buffer struct {
 // Close unmaps the buffer and leaves its content for the next Open.
 func (b *Buffer) Close() error {
 	if b.file.Data != nil {
+		b.pins.CopyPostponedPins()
 		b.arena.WaitForDisk(model.UnlimitedAge)
 		b.flushUnrequested()
 		b.saveKeyCache()
@@ -136,10 +137,16 @@ func (b *Buffer) prefetchTraces(ids []model.TraceID) {
 	b.pins.PrefetchSlots(b.fingerprints)
 }
 
-// PrefetchForPins is like PrefetchForIngest, for calls of Pin, Release, PinProvisional and ResolveProvisional.
+// PrefetchForPins is like PrefetchForIngest, for calls of Pin, Release and PinProvisional.
 func (b *Buffer) PrefetchForPins(ids []model.TraceID) {
 	b.prefetchTraces(ids)
 	b.ring.PrefetchWholeTraces(b.pins.PrefetchPins(b.fingerprints))
+}
+
+// PrefetchForOutcomes is like PrefetchForIngest, for calls of ResolveProvisional. Most of those only find that the pin is firm or released.
+func (b *Buffer) PrefetchForOutcomes(fingerprints []model.Fingerprint) {
+	b.pins.PrefetchBuckets(fingerprints)
+	b.pins.PrefetchSlots(fingerprints)
 }
 
 // CanHold reports whether a span is small enough for the buffer. It may be called concurrently with any method.
@@ -201,7 +208,7 @@ func (b *Buffer) handleRecord(id model.TraceID, added ring.LateRecord) {
 
 // PinProvisional pins a trace whose trigger is not yet accepted. It returns false if provisional pins are at their
 // cap. Otherwise the caller must call ResolveProvisional once.
-func (b *Buffer) PinProvisional(id model.TraceID) bool { return b.pins.PinProvisional(id) }
+func (b *Buffer) PinProvisional(id model.TraceID) bool { return b.pins.PinForTrigger(id) }
 
 // ResolveProvisional applies the outcome of the trigger for which PinProvisional returned true.
 func (b *Buffer) ResolveProvisional(id model.TraceID, outcome model.Outcome) {

@@ -49,7 +49,7 @@ func (t *Table) dismissMatch(release *model.Release) {
 func (t *Table) FindPin(key model.FeedKey) (id model.TraceID, isWhole bool) {
 	for index := range t.iterateMatches(key) {
 		pinned := t.getSlot(index)
-		return pinned.traceID, !pinned.hasAny(slotOverwritten)
+		return pinned.traceID, !pinned.hasAny(slotOverwritten | slotPostponed)
 	}
 	return model.TraceID{}, false
 }

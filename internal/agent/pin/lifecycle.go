@@ -171,11 +171,7 @@ func (t *Table) pinLateTrace(id model.TraceID, stored *summary.Summary) bool {
 
 // createPin makes a new provisional pin the current one. It returns its slot, or zero if there is no free slot.
 func (t *Table) createPin(id model.TraceID) uint32 {
-	x := &t.current
-	x.reset()
-	x.traceID = id
-	x.pinID, x.version, x.pinnedAtUnixMicro = t.allocatePinID(), 1, t.Clock.UnixMicro
-	x.begin(0)
+	t.beginNewPin(id)
 	index := t.allocateSlot(t.getMaxSlotCount())
 	if index != 0 {
 		t.linkSlot(index, id, t.Clock.getTimeAfter(0))
@@ -184,13 +180,25 @@ func (t *Table) createPin(id model.TraceID) uint32 {
 	return index
 }
 
+func (t *Table) beginNewPin(id model.TraceID) {
+	x := &t.current
+	x.reset()
+	x.traceID = id
+	x.pinID, x.version, x.pinnedAtUnixMicro = t.allocatePinID(), 1, t.Clock.UnixMicro
+	x.begin(0)
+}
+
 func (t *Table) allocatePinID() uint64 {
 	mapped.Commit(t.LastPinID, *t.LastPinID+1)
 	return *t.LastPinID
 }
 
-// loadPin makes a committed pin the current one. It returns false if it has removed the pin because it is unreadable.
+// loadPin makes a committed or postponed pin the current one. It returns false if it has removed the pin because it is unreadable.
 func (t *Table) loadPin(index uint32) bool {
+	if pinned := t.getSlot(index); pinned.hasAny(slotPostponed) {
+		t.beginPostponedPin(pinned)
+		return true
+	}
 	err := t.current.load(arena.Reference(*t.getRoot(index)))
 	if err != nil {
 		t.removeUnreadablePin(index, err)
@@ -235,6 +243,7 @@ func (t *Table) setDismissed(pinned *slot, isDismissed bool) {
 // pin keeps its committed state and tries again later, and a new pin or another provisional one is deleted.
 func (t *Table) commitPin(index uint32) bool {
 	x := &t.current
+	t.endPostponement(t.getSlot(index))
 	if x.flags&model.ReportPinCapacity != 0 {
 		t.wakePin(index)
 	}
@@ -297,6 +306,7 @@ func (t *Table) discardPin(index uint32) {
 // deletePin deletes the current pin.
 func (t *Table) deletePin(index uint32) {
 	t.setDismissed(t.getSlot(index), false)
+	t.endPostponement(t.getSlot(index))
 	mapped.Commit(t.getRoot(index), 0)
 	t.current.freeAll()
 	t.chargeProvisional(t.current.chargedBytes, 0)

@@ -30,6 +30,7 @@ func (t *Table) PrepareForEviction() (isReady bool) {
 	reasons, writtenBytes := slotPartial, t.Ring.GetWrittenBytes()
 	if writtenBytes-t.refreshedAtBytes > t.Ring.GetPoolBytes()/5 {
 		reasons, t.refreshedAtBytes = slotStale, writtenBytes
+		t.CopyPostponedPins()
 		t.pinArrivals()
 	}
 	isReady = true

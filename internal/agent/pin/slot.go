@@ -36,6 +36,7 @@ const (
 	slotWaiting     // See waiting.go.
 	slotWoken       // The host has ended the wait.
 	slotOverwritten // The committed state has model.ReportOverwritten.
+	slotPostponed   // The pin has no state yet (postponed.go).
 )
 
 // shortTime is a Clock.Now in milliseconds, modulo 2^32. It orders times that are less than 24 days apart.

@@ -230,16 +230,16 @@ func (t *Table) PrefetchSlots(fingerprints []model.Fingerprint) {
 }
 
 // PrefetchPins follows PrefetchSlots and loads the state of each pin. It overwrites fingerprints with those that have no
-// pin, and returns them.
+// state, and returns them.
 func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) []model.Fingerprint {
 	for _, fingerprint := range fingerprints {
 		prefetch.LoadValue(t.getRoot(*t.getBucket(fingerprint)))
 	}
 	return slices.DeleteFunc(fingerprints, func(fingerprint model.Fingerprint) bool {
 		for index := *t.getBucket(fingerprint); index != 0; index = t.getSlot(index).next {
-			if t.getSlot(index).traceID.Fingerprint() == fingerprint {
+			if pinned := t.getSlot(index); pinned.traceID.Fingerprint() == fingerprint {
 				t.Arena.Prefetch(arena.Reference(*t.getRoot(index)))
-				return true
+				return !pinned.hasAny(slotPostponed)
 			}
 		}
 		return false

@@ -124,6 +124,7 @@ func (r *Ring) finishFragment(first, last *recordHeader, recordCount uint32) {
 	block.fragments = append(block.fragments, fragment{})
 	s.stagedCount++
 	last.compacted = true
+	r.lastCompactedID = max(r.lastCompactedID, last.summary.ID)
 	staged := &block.fragments[len(block.fragments)-1]
 	staged.traceID = last.traceID
 	staged.summary = last.summary

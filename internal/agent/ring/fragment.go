@@ -76,6 +76,11 @@ func (body fragmentBody) readUvarints(values []uint64) []byte {
 	return body[offset:]
 }
 
+func (body fragmentBody) getNextInBucket() uint64 {
+	distance, _ := binary.Uvarint(body[fragmentUvarintOffset:])
+	return distance
+}
+
 func (body fragmentBody) getBlockPosition() uint64 {
 	var values [2]uint64
 	body.readUvarints(values[:])
@@ -124,7 +129,7 @@ func (r *Ring) forEachFragmentIn(tiers []*tier, fingerprint model.Fingerprint, v
 		for position := chain.getNewest(t.summaries.head); position >= t.summaries.tail; {
 			stored := t.summaries.readFrame(position)
 			body := r.readFragmentBody(stored)
-			distance, _ := binary.Uvarint(body[fragmentUvarintOffset:])
+			distance := body.getNextInBucket()
 			id := model.TraceID(body)
 			actual := id.Fingerprint()
 			if actual == fingerprint && stored.watch != watchRetired && !visit(id, position) {

@@ -27,7 +27,25 @@ type prefetchCursor struct {
 func (r *Ring) Prefetch(fingerprints []model.Fingerprint) {
 	prefetch.LoadBuckets(r.recent.index, fingerprints)
 	r.prefetchNewestRecords(fingerprints)
-	r.prefetchNewestFragments()
+	cursors := r.prefetchNewestFragments()
+	for range maxPrefetchChainLength - 1 {
+		cursors = r.prefetchPastOtherTraces(cursors)
+	}
+}
+
+// prefetchPastOtherTraces advances and returns the cursors that are at a fragment of another trace.
+func (r *Ring) prefetchPastOtherTraces(cursors []prefetchCursor) []prefetchCursor {
+	remaining := cursors[:0]
+	for _, cursor := range cursors {
+		summaries := &r.getTier(cursor.position).summaries
+		body := r.readFragmentBody(summaries.readFrame(cursor.position))
+		cursor.position = followLink(cursor.position, body.getNextInBucket())
+		if cursor.position >= summaries.tail && model.TraceID(body).Fingerprint() != cursor.fingerprint {
+			summaries.prefetchBytes(cursor.position, typicalFragmentBytes)
+			remaining = append(remaining, cursor)
+		}
+	}
+	return remaining
 }
 
 // GetPrefetchMisses returns the fingerprints of the latest Prefetch that the recent log does not have.

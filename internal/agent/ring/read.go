@@ -295,6 +295,12 @@ func (r *Ring) GetSummary(id model.TraceID) (latest summary.Summary) {
 	return latest
 }
 
+// IsRecent reports whether a trace has a summary, none of whose records is compacted.
+func (r *Ring) IsRecent(id model.TraceID) bool {
+	newest, _ := r.recent.findNewest(id, id.Fingerprint())
+	return newest != 0 && r.recent.getRecord(newest).summary.ID > r.lastCompactedID
+}
+
 // GetWatch returns the watch state of a trace.
 func (r *Ring) GetWatch(id model.TraceID) Watch {
 	newest, _ := r.recent.findNewest(id, id.Fingerprint())

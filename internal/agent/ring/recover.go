@@ -36,6 +36,7 @@ func (r *Ring) Recover(isHandoff, hasTiers bool) (lateTraces []model.TraceID, er
 	if lateTraces, err = r.indexRecentLog(); err != nil {
 		return nil, fmt.Errorf("recover recent log: %w", err)
 	}
+	r.lastCompactedID = r.lastSummaryID
 	return lateTraces, nil
 }
 

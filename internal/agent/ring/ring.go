@@ -99,6 +99,7 @@ type Ring struct {
 
 	writtenBytes    uint64
 	sourceUseTimes  []summary.Time // Parallel to the page table of the base tier's summary log.
+	lastCompactedID summary.Time   // No fragment has a higher summary ID.
 	lastSummaryID   summary.Time
 	storedSummary   summary.Summary // The target of LateRecord.Stored.
 	fragment        fragment        // The result of readFragment.

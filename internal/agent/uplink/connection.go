@@ -135,17 +135,24 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	queuedBytes := c.conn.GetQueuedBytes()
 	c.unansweredHeartbeats, c.lastFrameAt, c.dataLimit = 0, now, backlogLimit-queuedBytes
 	c.isCongested = c.isCongested && queuedBytes >= maxAnswerBytes
-	u.prefetchIDs = u.prefetchIDs[:0]
+	u.prefetchIDs, u.resultRequestIDs = u.prefetchIDs[:0], u.resultRequestIDs[:0]
 	for _, message := range wire.ChannelMessages(frame) {
 		if accessesPin(message.Type) {
 			u.prefetchIDs = append(u.prefetchIDs, wire.PeekTraceID(message.Body))
+		} else if message.Type == wire.TypeTriggerResult {
+			var result model.TriggerResult
+			_ = wire.DecodeTriggerResult(message.Body, &result) // handleMessageLocked returns the error.
+			u.resultRequestIDs = append(u.resultRequestIDs, result.RequestID)
 		}
 	}
-	pinIndex := 0
+	pinIndex, resultIndex := 0, 0
 	for channel, message := range wire.ChannelMessages(frame) {
 		if accessesPin(message.Type) {
 			u.prefetchLocked(pinIndex)
 			pinIndex++
+		} else if message.Type == wire.TypeTriggerResult {
+			u.prefetchResultsLocked(resultIndex)
+			resultIndex++
 		}
 		if err := c.handleMessageLocked(now, channel, message); err != nil {
 			return 0, fmt.Errorf("handle message of type %d: %w", message.Type, err)

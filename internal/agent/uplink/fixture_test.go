@@ -31,6 +31,7 @@ type fakeBuffer struct {
 }
 
 func (*fakeBuffer) Lock(time.Time)                                    {}
+func (*fakeBuffer) PrefetchForOutcomes([]model.Fingerprint)           {}
 func (*fakeBuffer) PrefetchForPins([]model.TraceID)                   {}
 func (*fakeBuffer) Unlock()                                           {}
 func (*fakeBuffer) SetIndexedAttributes([]string)                     {}

@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 const (
@@ -84,6 +85,12 @@ func (table *triggerTable) getSlot(index uint32) *trigger {
 	return &table.chunks[index/chunkTriggers][index%chunkTriggers]
 }
 
+func (table *triggerTable) prefetchSlot(index uint32) {
+	if index < table.countSlots() {
+		prefetch.LoadValue(table.getSlot(index))
+	}
+}
+
 func (table *triggerTable) getOrigin(index uint32) *origin {
 	return &table.origins[table.getSlot(index).originIndex].origin
 }
@@ -126,6 +133,10 @@ func (table *triggerTable) addTrigger(t trigger, source origin) uint32 {
 	table.count, table.usedBytes = table.count+1, table.usedBytes+triggerBytes
 	if len(table.freeSlots) == 0 {
 		table.addChunk()
+	}
+	const prefetchDistance = 8
+	if len(table.freeSlots) > prefetchDistance {
+		table.prefetchSlot(table.freeSlots[len(table.freeSlots)-1-prefetchDistance])
 	}
 	index := popIndex(&table.freeSlots)
 	t.originIndex, t.isPending = originIndex, true

@@ -40,6 +40,7 @@ type Buffer interface {
 	Unlock()
 
 	PrefetchForPins(ids []model.TraceID)
+	PrefetchForOutcomes(fingerprints []model.Fingerprint)
 	PinProvisional(id model.TraceID) bool
 	ResolveProvisional(id model.TraceID, outcome model.Outcome)
 	Pin(request *model.PinRequest) *model.Report
@@ -106,35 +107,37 @@ type Uplink struct {
 	createdAt  time.Time
 	phase      time.Duration // When busy services and coordinators write to this agent.
 
-	mutex            sync.Mutex
-	hello            wire.Hello
-	clusterID        string
-	peers            map[string]*peer // By address.
-	connections      []*connection
-	ranking          []string      // The result of rankCoordinators.
-	routes           []route       // By shard. Empty until a coordinator has sent its Routing.
-	streams          []shardStream // By shard.
-	dueShards        []int         // Those that may need a model.FeedAck.
-	connectedAt      time.Time     // When a coordinator was last connected, or else the start.
-	fullyRoutedAt    time.Time     // When every shard last had a leader.
-	movedAt          time.Time     // When the agent last changed its gateway.
-	attachSequence   uint64
-	path             pathSelector
-	triggers         triggerTable
-	refusals         []model.RefusalCount              // Not under a grant, and not yet reported.
-	resultBatches    [maxResultBatches]resultBatch     // Those in use come first.
-	answering        *connection                       // The connection whose feed is being handled, or nil.
-	sendUpdate       func(*model.Report)               // sendUpdateLocked, allocated once.
-	getAck           func(shard uint32) *model.FeedAck // getAckLocked, likewise.
-	markDue          func(shard int)                   // markDueLocked, likewise.
-	message          []byte                            // Scratch space for one message.
-	prefetchIDs      []model.TraceID                   // The traces of the current frame or trigger batch.
-	nextTick         time.Time
-	tickedAt         time.Time
-	nextHeartbeat    time.Time
-	rebalancePhase   int // In heartbeats.
-	activeUntil      time.Time
-	reportedPressure float64
+	mutex              sync.Mutex
+	hello              wire.Hello
+	clusterID          string
+	peers              map[string]*peer // By address.
+	connections        []*connection
+	ranking            []string      // The result of rankCoordinators.
+	routes             []route       // By shard. Empty until a coordinator has sent its Routing.
+	streams            []shardStream // By shard.
+	dueShards          []int         // Those that may need a model.FeedAck.
+	connectedAt        time.Time     // When a coordinator was last connected, or else the start.
+	fullyRoutedAt      time.Time     // When every shard last had a leader.
+	movedAt            time.Time     // When the agent last changed its gateway.
+	attachSequence     uint64
+	path               pathSelector
+	triggers           triggerTable
+	refusals           []model.RefusalCount              // Not under a grant, and not yet reported.
+	resultBatches      [maxResultBatches]resultBatch     // Those in use come first.
+	answering          *connection                       // The connection whose feed is being handled, or nil.
+	sendUpdate         func(*model.Report)               // sendUpdateLocked, allocated once.
+	getAck             func(shard uint32) *model.FeedAck // getAckLocked, likewise.
+	markDue            func(shard int)                   // markDueLocked, likewise.
+	message            []byte                            // Scratch space for one message.
+	prefetchIDs        []model.TraceID                   // The traces of the current frame or trigger batch.
+	resultRequestIDs   []uint64                          // Of the trigger results of the current frame.
+	resultFingerprints []model.Fingerprint
+	nextTick           time.Time
+	tickedAt           time.Time
+	nextHeartbeat      time.Time
+	rebalancePhase     int // In heartbeats.
+	activeUntil        time.Time
+	reportedPressure   float64
 
 	hasUnconfirmedSettings bool
 }
@@ -211,12 +214,31 @@ func (u *Uplink) unlockAll() {
 	u.mutex.Unlock()
 }
 
+const prefetchBatchSize = 64
+
 // prefetchLocked is called before the work on prefetchIDs[index]. It overlaps the cache misses of the next traces.
 func (u *Uplink) prefetchLocked(index int) {
-	const batchSize = 64
-	if index%batchSize == 0 {
-		u.buffer.PrefetchForPins(u.prefetchIDs[index:min(index+batchSize, len(u.prefetchIDs))])
+	if index%prefetchBatchSize == 0 {
+		u.buffer.PrefetchForPins(u.prefetchIDs[index:min(index+prefetchBatchSize, len(u.prefetchIDs))])
 	}
+}
+
+// prefetchResultsLocked is prefetchLocked for resultRequestIDs[index].
+func (u *Uplink) prefetchResultsLocked(index int) {
+	if index%prefetchBatchSize != 0 {
+		return
+	}
+	batch := u.resultRequestIDs[index:min(index+prefetchBatchSize, len(u.resultRequestIDs))]
+	for _, requestID := range batch {
+		u.triggers.prefetchSlot(uint32(requestID % (1 << slotIndexBits)))
+	}
+	u.resultFingerprints = u.resultFingerprints[:0]
+	for _, requestID := range batch {
+		if slotIndex, found := u.triggers.findAttempt(requestID); found {
+			u.resultFingerprints = append(u.resultFingerprints, u.triggers.getSlot(slotIndex).traceID.Fingerprint())
+		}
+	}
+	u.buffer.PrefetchForOutcomes(u.resultFingerprints)
 }
 
 // announceHostLocked sends the hello again if the host's services or roles have changed.
