@@ -87,6 +87,7 @@ type ringStatus struct {
 	HistorySeconds   float64 `json:"history_s"`
 	Wrapped          bool    `json:"wrapped"`
 	PinCount         int     `json:"pin_count"`
+	PinPressure      float64 `json:"pin_pressure"`
 	SettingsRevision uint64  `json:"settings_revision"`
 }
 

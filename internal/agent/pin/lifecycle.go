@@ -325,15 +325,18 @@ func (t *Table) chargeProvisional(oldBytes, newBytes int) {
 
 // spillBlocks moves the blocks that the current pin wrote while it was provisional out of the arena's memory, if new ones with this
 // priority would spill. The memory then holds more state records, which unlike blocks are read again for the release.
+// A large pin moves only if it waits, because waiting pins would fill the memory that a failure of the disk leaves.
 func (t *Table) spillBlocks(priority arena.Priority) {
 	x := &t.current
 	sizeBytes := int(x.endOffset - x.releasedOffset)
-	if sizeBytes == 0 || sizeBytes > targetBlockBytes || !t.Arena.PrefersSpill(priority) || t.getWritableBytes() < sizeBytes {
+	isWorthMoving := sizeBytes > 0 && (sizeBytes <= targetBlockBytes || priority == arena.Cold)
+	if !isWorthMoving || !t.Arena.PrefersSpill(priority) || t.getWritableBytes() < sizeBytes {
 		return
 	}
 	var moved []storedBlock
 	for _, stored := range x.blocks {
 		var reference arena.Reference
+		t.PrepareToCopy(int(stored.sizeBytes))
 		if content, isValid := t.appendBlock(x.block[:0], stored); isValid {
 			x.block = content[:0]
 			reference = t.Arena.Write(content, priority)
