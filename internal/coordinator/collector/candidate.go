@@ -42,6 +42,7 @@ func (in *intake) considerLocked(now time.Time, c *candidate) (outcome model.Out
 		added := shard.Submission{TraceID: c.request.TraceID, Trigger: c.trigger}
 		if outcome == model.OutcomeAcceptedUnstored {
 			added.Deferral = shard.Deferred
+			in.options.Clock.AddItems(itemsPerUncollected)
 		}
 		in.appendLocked(added, c.recipient)
 		return outcome, false

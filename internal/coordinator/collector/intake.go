@@ -17,9 +17,9 @@ import (
 
 const (
 	maxTriggersPerProposal = 8192
-	// itemsPerRefusal is what a refused trigger adds to the node's clock, in place of its reports. Otherwise refusals
+	// itemsPerUncollected is what a refused or deferred trigger adds to the node's clock, in place of its reports. Otherwise overload
 	// would shorten the tick, whose fixed costs would lower the capacity further.
-	itemsPerRefusal = 10
+	itemsPerUncollected = 10
 )
 
 // waiter is the recipient of a trigger's outcome: an agent's session, a channel, or nobody.
@@ -77,7 +77,7 @@ func countRefusals(options *Options, name string, outcome model.Outcome, count i
 		options.Metrics.countTriggers(name, outcome, count)
 	}
 	if outcome == model.OutcomeOverloaded {
-		options.Clock.AddItems(count * itemsPerRefusal)
+		options.Clock.AddItems(count * itemsPerUncollected)
 	}
 }
 
