@@ -64,6 +64,9 @@ func (e *Engine) applyReport(t *trace, received *receipt, report *model.Report) 
 	}
 	if isNewPin || isRecovered || report.Version > m.version {
 		m.version = report.Version
+		if !isNewPin && report.SummaryID != 0 { // The pin may have been empty so far.
+			e.checkSummary(t, index, received, report)
+		}
 		if !isCovered {
 			e.applyRecords(t, index, received, report)
 			m = &t.members[index] // The list may have grown.
@@ -104,11 +107,8 @@ func markExpiredData(t *trace, index int, report *model.Report) {
 // replacePin starts to read the stream of another pin.
 func (e *Engine) replacePin(t *trace, index int, received *receipt, report *model.Report, isCovered bool) {
 	m, part := &t.members[index], &t.evidence.Parts[index]
-	if part.SummaryTag != 0 && !isCovered {
-		isBufferLost := m.pinID != 0 && received.incarnation != m.incarnation || received.host.HasLostBufferSince(t.facts.Start)
-		if t.evidence.CheckSummary(index, received.incarnation, report, isBufferLost) {
-			t.extendPeriod(received.sectionTime, received.host.Name)
-		}
+	if !isCovered {
+		e.checkSummary(t, index, received, report)
 	}
 	var offset uint64
 	repeatsSpans := part.SummaryTag != 0 && report.SeenSpanCount == part.AccountedSpanCount && part.Flags&manifest.HostPinCapacity == 0
@@ -118,6 +118,16 @@ func (e *Engine) replacePin(t *trace, index int, received *receipt, report *mode
 	m.incarnation, m.pinID, m.isFetching = received.incarnation, report.PinID, false
 	m.countedOffset, m.countedSpanBytes, m.releasedOffset = 0, 0, 0
 	e.fetcher.setStream(t, m, offset, report.EndOffset)
+}
+
+// checkSummary precedes the merge of a report, which may be of another summary than the host's part.
+func (e *Engine) checkSummary(t *trace, index int, received *receipt, report *model.Report) {
+	if m := &t.members[index]; t.evidence.Parts[index].SummaryTag != 0 {
+		isBufferLost := m.pinID != 0 && received.incarnation != m.incarnation || received.host.HasLostBufferSince(t.facts.Start)
+		if t.evidence.CheckSummary(index, received.incarnation, report, isBufferLost) {
+			t.extendPeriod(received.sectionTime, received.host.Name)
+		}
+	}
 }
 
 // applyRecords merges a report's records. The hosts that they name become members.

@@ -110,3 +110,18 @@ func TestOlderBufferWithTheSameHostNameProvesNothing(t *testing.T) {
 	s.trigger("a")
 	s.requireTrace(5*time.Second, "incomplete with 1 spans, b buffer_lost")
 }
+
+// The request of the second trigger finds a new buffer with no record. A late visit then fills that pin.
+func TestSpanInAPinThatWasEmptyIsCounted(t *testing.T) {
+	const visitAt = 20 * time.Second
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.triggerAfterRequest()
+	s.requireTrace(5*time.Second, "complete with 1 spans")
+	s.a.loseBuffer()
+	s.addVisit(s.a, s.addCall(simulatedCall{caller: s.root, isUnrecorded: true}, s.a), visitAt, visitAt+time.Millisecond)
+	s.b.extraDelay = 300 * time.Millisecond // The revision waits for it.
+	s.runUntil(visitAt - 100*time.Millisecond)
+	s.trigger("a")
+	s.requireTrace(time.Minute, "incomplete with 2 spans, a buffer_lost")
+	require.EqualValues(t, 2, s.revisions[len(s.revisions)-1].Header.SpanCount)
+}

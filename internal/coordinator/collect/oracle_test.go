@@ -358,7 +358,7 @@ func (s *randomSchedule) checkFinalState() {
 		if s.checkAbsentSpans(r, true); s.isLossless && !r.hasCompletedWhole {
 			s.reportViolation("trace %d is %s although nothing was lost", r.id[15], r.committedTrace)
 		}
-		if header := r.revisions[len(r.revisions)-1].Header; r.hasCompletedWhole && int(header.SpanCount) != len(r.spanHosts) && int(header.Revision) == len(r.revisions) {
+		if header := r.revisions[len(r.revisions)-1].Header; r.hasAllSpans() && int(header.SpanCount) != len(r.spanHosts) && int(header.Revision) == len(r.revisions) {
 			s.reportViolation("trace %d has %d spans, but its header counts %d", r.id[15], len(r.spanHosts), header.SpanCount)
 		}
 	}

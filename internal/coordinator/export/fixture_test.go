@@ -40,7 +40,9 @@ type testSource struct {
 	deleted  sync.Map
 	position atomic.Int64
 	coverage atomic.Pointer[coverage.Log]
-	refusals atomic.Pointer[catalog.Refusals]
+	// pendingSince is status.State.PendingSince of every trace, or zero if none is pending.
+	pendingSince atomic.Int64
+	refusals     atomic.Pointer[catalog.Refusals]
 }
 
 func newTestSource() *testSource {
@@ -90,6 +92,14 @@ func (s *testSource) CommitExportPosition(_ context.Context, position int64) err
 
 func (s *testSource) GetCoverage() *coverage.Log { return cmp.Or(s.coverage.Load(), new(coverage.Log)) }
 
+func (s *testSource) getState() status.State {
+	state := status.State{Log: s.GetCoverage(), PendingSince: time.Duration(s.pendingSince.Load())}
+	if state.PendingSince > 0 {
+		state.Triggers = []model.Trigger{{}}
+	}
+	return state
+}
+
 func (s *testSource) ListFinished(_ context.Context, position int64) ([]model.TraceID, catalog.Extent, error) {
 	if position == int64(len(s.finished)) {
 		return nil, catalog.Extent{Start: position, End: position}, nil
@@ -99,20 +109,20 @@ func (s *testSource) ListFinished(_ context.Context, position int64) ([]model.Tr
 
 func (s *testSource) ReadFinished(_ context.Context, _ []model.TraceID, positions catalog.Extent, version time.Duration, visit func(store.FinishedTrace) error) error {
 	revisions := slices.Clone(s.finished[positions.Start])
-	isFinal := status.JudgeSettled(&revisions[len(revisions)-1], status.State{Log: s.GetCoverage()}.Before(version))
+	isFinal := status.JudgeSettled(&revisions[len(revisions)-1], s.getState().Before(version))
 	exportedCount := len(cutAtLastFinished(revisions[:len(revisions)-1]))
 	return visit(store.FinishedTrace{Revisions: revisions, ExportedCount: exportedCount, EndPosition: positions.End, IsUnsettled: !isFinal})
 }
 
 func (s *testSource) ReadStatus(_ context.Context, _ model.TraceID, endPosition int64) (*model.Revision, status.State, error) {
 	revisions := s.finished[endPosition-1]
-	return new(revisions[len(revisions)-1]), status.State{Log: s.GetCoverage()}, nil
+	return new(revisions[len(revisions)-1]), s.getState(), nil
 }
 
 func (s *testSource) LookupSettled(_ context.Context, id model.TraceID) ([]model.Revision, error) {
 	revisions := slices.Clone(s.histories[id])
 	if len(revisions) > 0 {
-		status.JudgeSettled(&revisions[len(revisions)-1], status.State{Log: s.GetCoverage()})
+		status.JudgeSettled(&revisions[len(revisions)-1], s.getState())
 	}
 	return revisions, nil
 }

@@ -85,3 +85,35 @@ func TestReturnOfAHostSendsTheNewStatusOfItsTracesOnly(t *testing.T) {
 	source.advanceWatermark(20*time.Second, coverage.Silence{Host: "b"})
 	destination.waitForStatuses(t, "complete", "incomplete", "complete")
 }
+
+// A host that returns with a pin makes the trace pending in the update that withdraws its interval. The pin adds no revision.
+func TestReturnOfAHostSendsTheStatusOfATraceThatWasPending(t *testing.T) {
+	for name, exportsFirst := range map[string]bool{"changed status": true, "first export": false} {
+		t.Run(name, func(t *testing.T) {
+			source := newTestSource()
+			source.addLiveRevision(model.TraceID{1}, 3*time.Second)
+			proof := manifest.Proof{AcknowledgedAt: 2 * time.Second, ReadUntil: 2 * time.Second, VerifiedUntil: 2 * time.Second}
+			source.advanceWatermark(15*time.Second, coverage.Silence{
+				Host: "b", IsListed: true, Exceptions: []manifest.Exception{{Host: "b", Reason: model.ReasonUnreachable, Proof: proof, To: manifest.MaxTime}},
+			})
+			var destination *testDestination
+			if exportsFirst {
+				destination = source.startExport(t)
+				destination.waitForStatuses(t, "incomplete")
+			}
+			source.pendingSince.Store(int64(20 * time.Second))
+			source.advanceWatermark(20*time.Second, coverage.Silence{Host: "b"})
+			if !exportsFirst {
+				destination = source.startExport(t)
+			}
+			time.Sleep(5 * pollInterval)
+			source.pendingSince.Store(0)
+			source.advanceWatermark(21 * time.Second)
+			testutil.WaitUntil(t, "the last status is complete", func() bool {
+				destination.mutex.Lock()
+				defer destination.mutex.Unlock()
+				return len(destination.spans) > 0 && destination.spans[len(destination.spans)-1].attributes["retrace.status"] == "complete"
+			})
+		})
+	}
+}

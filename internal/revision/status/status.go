@@ -46,6 +46,8 @@ type State struct {
 	// PendingSince is the time of the oldest of them.
 	PendingSince time.Duration
 	IsDeferred   bool
+	// isHeldBack says that Before has returned an earlier version than it was asked for, because the trace is pending.
+	isHeldBack bool
 }
 
 func (s *State) getView() coverage.View {
@@ -57,10 +59,11 @@ func (s *State) getView() coverage.View {
 
 // Before returns the state without new triggers, and without the updates of the log from version on.
 func (s State) Before(version time.Duration) State {
-	if len(s.Triggers) > 0 {
-		version = min(version, s.PendingSince)
+	isHeldBack := len(s.Triggers) > 0 && s.PendingSince < version
+	if isHeldBack {
+		version = s.PendingSince
 	}
-	return State{Log: s.Log, Triggers: []model.Trigger{{}}, PendingSince: version}
+	return State{Log: s.Log, Triggers: []model.Trigger{{}}, PendingSince: version, isHeldBack: isHeldBack}
 }
 
 // MayBeHeldBack reports whether being pending can give a trace a status that it would otherwise have left, which is not complete.
@@ -233,7 +236,9 @@ func JudgeSettled(revision *model.Revision, state State) (isFinal bool) {
 		markCollecting(&stored)
 	}
 	stored.Write(revision)
-	return phase == PhaseSettled || isPartial
+	// The status can change when the trace stops being pending, with no new revision and no further update of the log.
+	mayChange := state.isHeldBack && state.Log.MayHaveChanged(state.PendingSince, revision.Header.TraceID, &stored.Facts, true)
+	return phase == PhaseSettled && !mayChange || isPartial
 }
 
 func markCollecting(judged *manifest.Manifest) {
