@@ -10,29 +10,50 @@ import (
 const (
 	// targetNetworkDelay is paid about six times between a trigger and its pins.
 	targetNetworkDelay = 50 * time.Millisecond
+	// storeDelayDivisor converts the delay of a segment, whose megabytes cross the network twice and then wait for a tick. It also shows
+	// a queue at the disks, and one on the store's connections that the links do not meet.
+	storeDelayDivisor = 8
 	// The share grows by shareGainPerSecond with no delay, and falls as fast at twice the target. A change of the share shows in the delay
 	// over a second later, so a higher gain oscillates more.
 	shareGainPerSecond = 0.15
 	maxFallPerSecond   = 1.5
+	// After probeDelay with the delay far below its target, the capacity is unknown, and the share grows faster with each second.
+	probeDelay = 3 * time.Second
 	// minWindowShare drains the backlog whatever the delay is.
 	minWindowShare = 1.0 / 16
+	// peakDelayHalfLife covers the time by which the hosts' lag follows the network's delay.
+	peakDelayHalfLife = time.Second
+	// lagPerDelay is the part of the hosts' lag that a queue explains. A host's connection has a longer one than a link, since it shares its
+	// gateway with hundreds of others.
+	lagPerDelay = 4
 )
 
 // congestion holds the usable share of the window. The zero value is all of it.
-type congestion struct{ logShare float64 }
+type congestion struct {
+	logShare            float64
+	calmTime, peakDelay time.Duration
+}
 
-// addDelay integrates the network's delay over elapsed.
-func (c *congestion) addDelay(delay, elapsed time.Duration) {
-	perSecond := max(shareGainPerSecond*(1-delay.Seconds()/targetNetworkDelay.Seconds()), -maxFallPerSecond)
+// addDelay integrates the network's delay over elapsed. load is that of the whole window.
+func (c *congestion) addDelay(delay, elapsed time.Duration, load float64) {
+	if c.calmTime += elapsed; delay > targetNetworkDelay/2 {
+		c.calmTime = 0
+	}
+	if delay > 2*targetNetworkDelay { // The part of the share that is not in use would have to be removed first.
+		c.logShare = min(c.logShare, math.Log(load))
+	}
+	gain := shareGainPerSecond * max(c.calmTime.Seconds()/probeDelay.Seconds(), 1)
+	perSecond := max(gain*(1-delay.Seconds()/targetNetworkDelay.Seconds()), -maxFallPerSecond)
 	c.logShare = min(max(c.logShare+perSecond*elapsed.Seconds(), math.Log(minWindowShare)), 0)
+	c.peakDelay = max(delay, time.Duration(float64(c.peakDelay)*math.Exp2(-elapsed.Seconds()/peakDelayHalfLife.Seconds())))
 }
 
 func (c *congestion) getShare() float64 { return math.Exp(c.logShare) }
 
-// excuseLag returns the part of the hosts' lag that a smaller share would not remove. A section and its answer each meet the delay.
-func (c *congestion) excuseLag(hostLag, delay time.Duration) time.Duration {
+// excuseLag returns the part of the hosts' lag that a smaller share would not remove.
+func (c *congestion) excuseLag(hostLag time.Duration) time.Duration {
 	if c.logShare <= math.Log(minWindowShare) {
 		return hostLag
 	}
-	return max(hostLag-2*delay, 0)
+	return max(hostLag-lagPerDelay*c.peakDelay, 0)
 }

@@ -44,7 +44,7 @@ func TestShareKeepsALinkBusyWithAShortQueue(t *testing.T) {
 	for index := range 600 {
 		load := c.getShare() / capacityShare
 		if delays = append(delays, time.Duration(max(load-1, 0)*float64(roundTrip))); index >= 10 {
-			c.addDelay(delays[index-10], step)
+			c.addDelay(delays[index-10], step, c.getShare())
 		}
 		if index >= 300 {
 			worstDelay, utilization = max(worstDelay, delays[index]), utilization+min(load, 1)/300

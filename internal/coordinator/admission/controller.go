@@ -29,8 +29,8 @@ const (
 	// A trace also holds its credit while its hosts lag, and deferring it would add to their work. So the window grows with the lag, up to a
 	// limit, because a coordinator that is short of CPU makes its hosts seem to lag.
 	lagGrowthPerSecond, maxLagGrowth = 6, 4
-	// burstLoad is the load of the window up to which no name is deferred while there is no backlog. That lets traces outlast a stall of
-	// about a second, in which their deferral would only add work and delay. The rest up to 2 is for rare names.
+	// burstLoad is the load of the window up to which no name is deferred while there is no backlog and no congestion. That lets traces
+	// outlast a stall of the hosts of about a second, in which their deferral would only add work and delay. The rest up to 2 is for rare names.
 	burstLoad = 1.75
 	// minDrainShare of the least window per second is the drain rate that a shard expects while it stores nothing.
 	minDrainShare = 0.25
@@ -77,6 +77,8 @@ type Backlog struct {
 	HostLag time.Duration
 	// NetworkDelay is the time for which data queues between the node and its most congested peer.
 	NetworkDelay time.Duration
+	// StoreDelay is the age of the oldest uncommitted segment beyond the time of the fastest commit.
+	StoreDelay time.Duration
 	// AreMostHostsBehind says that a grant would bring few spans in time. The others would arrive later, with no credit.
 	AreMostHostsBehind bool
 	// LeaderCount is the number of shards that the node leads, and ProcessorCount that of its processors.
@@ -127,8 +129,8 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 	}
 	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
 	maxLoad := 2 - weight
-	isBurst := c.backlog.DeferredTraces == 0 && now >= c.refusingUntil && c.backlog.MemoryLoad < 1 && c.getWindowLoad() < burstLoad*c.windowShare
-	isDeferred := c.getWindowLoad() >= maxLoad*math.Pow(c.windowShare, weight) && !isBurst
+	isBurst := c.backlog.DeferredTraces == 0 && c.congestion.peakDelay < targetNetworkDelay && now >= c.refusingUntil && c.backlog.MemoryLoad < 1 && c.getWindowLoad(c.windowShare) < burstLoad
+	isDeferred := c.getWindowLoad(math.Pow(c.windowShare, weight)) >= maxLoad && !isBurst
 	load, cause := c.findHighestLoad(pressure, isDeferred)
 	if load >= maxLoad {
 		c.refusalCause, c.refusingUntil = cause, now+refusalTimeout
@@ -151,18 +153,19 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 
 // CountGrantable returns how many deferred traces may be granted now, and how many if a reader or a host asks for them.
 func (c *Controller) CountGrantable() (backlogCount, promotedCount int) {
-	window, load, share := c.windowTraces, c.getWindowLoad(), c.windowShare
+	window, load, share := c.windowTraces, c.getWindowLoad(c.windowShare), backlogShare
 	if c.backlog.AreMostHostsBehind {
-		share = minWindowShare
+		share *= minWindowShare / c.windowShare
 	}
 	if c.bytesPerTrace > 0 {
 		window = min(window, c.windowBytes/c.bytesPerTrace)
 	}
-	backlogCount = int(math.Ceil(min((c.windowShare-load)*window, share*backlogShare*window-float64(c.backlog.GrantedTraces))))
+	window *= c.windowShare
+	backlogCount = int(math.Ceil(min((1-load)*window, share*window-float64(c.backlog.GrantedTraces))))
 	if c.backlog.HostLag >= targetQueueDelay { // Pins come first on the hosts.
 		backlogCount = 0
 	}
-	return max(backlogCount, 0), max(int(math.Ceil((c.windowShare*promotionLoad-load)*window)), 0)
+	return max(backlogCount, 0), max(int(math.Ceil((promotionLoad-load)*window)), 0)
 }
 
 // GetDrainTime returns the expected time for the deferred traces.
@@ -192,8 +195,10 @@ func (c *Controller) RecordStored(now time.Duration, traceCount int, byteCount i
 // SetBacklog replaces the backlog with a measurement.
 func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 	backlog.LeaderCount = max(backlog.LeaderCount, 1)
-	backlog.HostLag = c.congestion.excuseLag(backlog.HostLag, backlog.NetworkDelay)
-	c.congestion.addDelay(backlog.NetworkDelay, now-c.updatedAt)
+	if now > c.updatedAt {
+		c.congestion.addDelay(max(backlog.NetworkDelay, backlog.StoreDelay/storeDelayDivisor), now-c.updatedAt, c.getCreditLoad())
+	}
+	backlog.HostLag = c.congestion.excuseLag(backlog.HostLag)
 	c.backlog, c.updatedAt, c.windowShare = backlog, now, c.congestion.getShare()
 	share := float64(min(cmp.Or(backlog.ProcessorCount, minWindowProcessors), minWindowProcessors)) / minWindowProcessors / float64(backlog.LeaderCount)
 	peakPerSecond := c.storedRate.getPeakPerSecond(now)
@@ -209,7 +214,7 @@ func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 // GetLoad returns the load of the window or, if that is higher, the load from which triggers are refused.
 func (c *Controller) GetLoad() float64 {
 	load, _ := c.findHighestLoad(0, false)
-	return max(load, c.getWindowLoad())
+	return max(load, c.getWindowLoad(c.windowShare))
 }
 
 // GetWindowShare returns the part of the window that congestion leaves to the heaviest name and the backlog.
@@ -218,9 +223,14 @@ func (c *Controller) GetWindowShare() float64 { return c.windowShare }
 // GetRefusalCause returns the measure that caused the last refusal.
 func (c *Controller) GetRefusalCause() string { return c.refusalCause }
 
-func (c *Controller) getWindowLoad() float64 {
+// getWindowLoad returns the load of a share of the window.
+func (c *Controller) getWindowLoad(share float64) float64 {
+	return max(c.getCreditLoad()/share, c.backlog.MemoryLoad)
+}
+
+func (c *Controller) getCreditLoad() float64 {
 	traces := float64(c.backlog.CreditedTraces)
-	return max(traces/c.windowTraces, max(float64(c.backlog.Bytes), traces*c.bytesPerTrace)/c.windowBytes, c.backlog.MemoryLoad)
+	return max(traces/c.windowTraces, max(float64(c.backlog.Bytes), traces*c.bytesPerTrace)/c.windowBytes)
 }
 
 // findHighestLoad returns the highest of the loads that refuse a trigger, and its name.

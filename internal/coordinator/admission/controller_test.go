@@ -223,6 +223,6 @@ func TestNewLeaderHasTheWindowOfItsPredecessor(t *testing.T) {
 func TestWindowGrowsWithTheLagOfTheHostsUpToALimit(t *testing.T) {
 	for lag, expected := range map[time.Duration]int{0: minWindowTraces, 250 * time.Millisecond: 10_240, time.Minute: maxLagGrowth * minWindowTraces} {
 		controller := NewController(0, Throughput{}, Backlog{HostLag: lag, CreditedTraces: expected})
-		require.InDelta(t, 1, controller.getWindowLoad(), 0.001, "host_lag=%s", lag)
+		require.InDelta(t, 1, controller.getCreditLoad(), 0.001, "host_lag=%s", lag)
 	}
 }

@@ -222,10 +222,6 @@ func (l *eventLoop) finishSegment(committed *openSegment) {
 	defer l.segments.recycle(committed)
 	l.options.Metrics.storedBytes.Add(float64(committed.byteCount))
 	l.storedBytes += committed.byteCount
-	if len(committed.traceIDs) > 0 {
-		l.options.Metrics.stages.observe(stageSegmentOpen, committed.submittedAt.Sub(committed.openedAt))
-		l.options.Metrics.stages.observe(stageSegmentCommit, time.Since(committed.submittedAt))
-	}
 	for ids := range slices.Chunk(committed.traceIDs, collect.PrefetchCount) {
 		l.engine.PrefetchTraces(ids)
 		l.engine.HandleCommitted(l.now, ids...)

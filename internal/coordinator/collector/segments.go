@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -50,6 +51,7 @@ type segmentWriter struct {
 	submitted      []*openSegment // In sequence order.
 	submittedBytes int64
 	sequence       uint64
+	fastestCommit  time.Duration // Of a segment with revisions, or zero.
 	unused         sync.Pool
 }
 
@@ -81,6 +83,14 @@ func (w *segmentWriter) addRevision(ctx context.Context, revision *model.Revisio
 	if w.current.builder.Size() >= maxSegmentBytes {
 		w.submitSegment(ctx, collect.Commit{})
 	}
+}
+
+// getDelay returns admission.Backlog.StoreDelay.
+func (w *segmentWriter) getDelay() time.Duration {
+	if len(w.submitted) == 0 || w.fastestCommit == 0 {
+		return 0
+	}
+	return time.Since(w.submitted[0].submittedAt) - w.fastestCommit
 }
 
 func (w *segmentWriter) hasCapacity() bool { return len(w.submitted) < maxConcurrentWrites }
@@ -151,6 +161,12 @@ func (w *segmentWriter) writeUntilDurable(ctx context.Context, sequence uint64, 
 func (w *segmentWriter) removeCommitted(committed *openSegment) {
 	w.submitted = slices.DeleteFunc(w.submitted, func(other *openSegment) bool { return other == committed })
 	w.submittedBytes -= committed.byteCount
+	if len(committed.traceIDs) > 0 {
+		elapsed := time.Since(committed.submittedAt)
+		w.fastestCommit = min(cmp.Or(w.fastestCommit, elapsed), elapsed)
+		w.options.Metrics.stages.observe(stageSegmentOpen, committed.submittedAt.Sub(committed.openedAt))
+		w.options.Metrics.stages.observe(stageSegmentCommit, elapsed)
+	}
 }
 
 func (w *segmentWriter) recycle(committed *openSegment) {
