@@ -84,7 +84,7 @@ func (n *Node) buildRouting(topology *membership.Topology) *wire.Routing {
 	for _, node := range topology.Nodes {
 		routing.Coordinators = append(routing.Coordinators, wire.Coordinator{Name: node.Name, Address: node.Address, Zone: node.Zone})
 	}
-	self := wire.Target{Name: routing.Sender, Channel: wire.DirectChannel}
+	self := wire.Target{Name: routing.Sender, Channel: wire.DirectChannel, ShedShare: float32(1 - n.work.Load().share)}
 	for shard := range topology.Shards {
 		if leader := n.getLeader(shard); leader != nil {
 			self.Leading = append(self.Leading, wire.Leadership{Shard: shard, Term: leader.term})

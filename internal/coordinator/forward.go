@@ -58,6 +58,7 @@ func (n *Node) registerPeerHandlers(mux *http.ServeMux) {
 	refusalListOperation.register(n, mux)
 	refusalCommandOperation.register(n, mux)
 	mux.Handle("POST "+nodeStatusPath, peerrpc.NewHandler(n.getNodeStatus))
+	mux.Handle("POST "+nodeSamplePath, peerrpc.NewHandler(n.getSample))
 	mux.Handle("POST "+nodeUnresolvedPath, peerrpc.NewHandler(n.listLocalUnresolved))
 }
 

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/dalmora-pay/retrace/internal/coordinator/shedding"
 )
 
 const (
@@ -51,7 +51,7 @@ func (n *Node) paceIndexes(p *indexPacer) {
 func (p *indexPacer) shouldYield(now time.Time, storedBytes int64, busySeconds float64) bool {
 	seconds := now.Sub(p.measuredAt).Seconds()
 	isStorm := float64(storedBytes-p.storedBytes) >= stormBytesPerSecond*seconds
-	isLoaded := p.busySeconds > 0 && busySeconds-p.busySeconds >= loadedUtilization*seconds
+	isLoaded := p.busySeconds > 0 && busySeconds-p.busySeconds >= shedding.LoadedUtilization*seconds
 	if isStorm && now.Sub(p.lastStorm) > calmDuration {
 		p.stormStart = now
 	}
@@ -72,23 +72,3 @@ func (p *indexPacer) shouldYield(now time.Time, storedBytes int64, busySeconds f
 
 // isExhausted follows shouldYield, and reports whether queries have to yield too.
 func (p *indexPacer) isExhausted() bool { return p.measuredAt.Sub(p.lastExhaustion) < calmDuration }
-
-// readAllowedBusySeconds returns the mean busy time of the processors on which the process may run, whichever program used them. It
-// returns zero where /proc cannot be read.
-func readAllowedBusySeconds() (busySeconds float64) {
-	files, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0
-	}
-	self, err := files.Self()
-	if err != nil {
-		return 0
-	}
-	status, _ := self.NewStatus()
-	machine, _ := files.Stat()
-	for _, index := range status.CpusAllowedList {
-		times := machine.CPU[int64(index)]
-		busySeconds += times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ
-	}
-	return busySeconds / float64(max(len(status.CpusAllowedList), 1))
-}

@@ -24,6 +24,8 @@ func (n *Node) registerFleetMetrics(factory promauto.Factory) {
 		}
 		return 0
 	})
+	addGauge("retrace_coordinator_work_share_ratio", "Fraction of its usual shards, agents and fragments that this node takes. It is below 1 on a slow node.",
+		func() float64 { return n.hub.GetWorkShare(n.cluster.GetSelf().Name) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "retrace_coordinator_broadcast_bytes_total", Help: "Bytes of the trigger feed, summed over agents."},
 		func() float64 { return float64(n.hub.CountFeedBytes()) })
 	addGauge("retrace_cluster_version", "The version that every coordinator supports.",

@@ -46,6 +46,8 @@ type Node struct {
 	clock             pacing.Clock
 	replicas          sync.Map // Shard index to *replica.
 	leaderCount       atomic.Int64
+	collectedCount    atomic.Int64 // Traces whose collection has started since the last sample.
+	work              atomic.Pointer[workShare]
 	attempts          attemptLimiter
 	triggerHistory    triggerHistory
 	pauses            pauseDetector
@@ -72,6 +74,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 		config: config, logger: logger, network: network, queries: query.NewEngine(config.Budget), indexScheduler: spanindex.NewScheduler(),
 		metrics: collector.NewMetrics(registry), leadershipChanged: wait.NewSignal(), tombstonesLogged: wait.NewSignal(),
 	}
+	node.work.Store(&workShare{share: 1})
 	node.hub = hub.New(agentRouter{node}, network.DialStream, &node.clock, logger)
 	peerMux := http.NewServeMux()
 	node.limits = newTriggerLimits(peerMux)
@@ -109,6 +112,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	node.goroutines.Go(func() { node.followLimits(ctx) })
 	node.goroutines.Go(func() { node.reportAdmissions(ctx) })
 	node.goroutines.Go(func() { node.followCondition(ctx) })
+	node.goroutines.Go(func() { node.followShare(ctx) })
 	node.goroutines.Go(func() { node.repeatOwnDeletions(ctx) })
 	node.goroutines.Go(func() { node.triggerHistory.sampleCounts(ctx, node.metrics.ListTriggerCounts) })
 	node.goroutines.Go(func() {

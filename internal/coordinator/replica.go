@@ -61,6 +61,9 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 		}
 		r.throughput.AddTriggers(time.Now(), triggerCount)
 	}
+	if leader != nil {
+		r.node.collectedCount.Add(int64(triggerCount))
+	}
 }
 
 func (r *replica) Restore(snapshot []byte) error {

@@ -1,6 +1,9 @@
 package raftgroup
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // transferDelay is how long a preferred node must stay healthy before it gets leadership back. It keeps a node that
 // restarts repeatedly from interrupting the group each time, and lets agents reconnect to it first.
@@ -13,11 +16,20 @@ const slowWriteLatency = 100 * time.Millisecond
 type Condition struct {
 	// SlowNetwork makes the node give its leaderships to others, and take none back.
 	SlowNetwork bool `json:"slow_network"`
-	// Loaded keeps it from taking those of a node with a slow network. A change of leader repeats work, and so would
-	// deepen an overload.
+	// ShedGroups has the same effect on the named groups only.
+	ShedGroups []string `json:"shed_groups,omitempty"`
+	// Loaded keeps it from taking a leadership that another node sheds, unless its SpareRate exceeds that node's Rate. A change of
+	// leader repeats work, and so would deepen an overload.
 	Loaded bool `json:"loaded"`
+	// Rate is the work that the node does for each group that it leads, and SpareRate what it could do with one more group.
+	Rate      float64 `json:"-"`
+	SpareRate float64 `json:"spare_rate,omitempty"`
 	// FailedStore says that the state machines cannot write their files. It counts as a failed write of the log.
 	FailedStore bool `json:"-"`
+}
+
+func (c *Condition) shedsGroup(name string) bool {
+	return c.SlowNetwork || slices.Contains(c.ShedGroups, name)
 }
 
 // SetCondition replaces the node's Condition.
@@ -40,7 +52,7 @@ func (b *leaderBalancer) balanceLeadership(r *replica, view *leaderView) {
 		return
 	}
 	if current := r.getLeaderView(); current != nil && current.replicating[target.ID] {
-		r.group.logger.Info("transferring leadership", "target", target.Name, "disk_stuck", view.diskStuck, "slow_network", view.slowNetwork)
+		r.group.logger.Info("transferring leadership", "target", target.Name, "disk_stuck", view.diskStuck, "shed", view.isShed)
 		r.transferLeadership(target)
 	}
 }
@@ -64,7 +76,7 @@ func (r *replica) findTransferTarget(view *leaderView) Member {
 	return Member{}
 }
 
-func (v *leaderView) isDegraded() bool { return v.diskStuck || v.slowNetwork }
+func (v *leaderView) isDegraded() bool { return v.diskStuck || v.isShed }
 
 // prefersPeer compares disks, because a leader on a slow disk needs both followers for a quick commit. The two ratios differ,
 // so that leadership does not alternate between similar disks.
@@ -72,9 +84,9 @@ func (v *leaderView) prefersPeer(peerRank, ownRank int, peer *report) bool {
 	switch {
 	case v.diskStuck:
 		return true
-	case peer.SlowNetwork || v.slowNetwork && peer.Loaded && peerRank > ownRank:
+	case peer.shedsGroup(v.groupName) || v.isShed && peer.Loaded && peer.SpareRate <= v.rate && peerRank > ownRank:
 		return false
-	case v.slowNetwork || ownRank == len(v.placement.Peers):
+	case v.isShed || ownRank == len(v.placement.Peers):
 		return true
 	case peerRank < ownRank:
 		return peer.WriteLatency < max(slowWriteLatency, 2*v.writeLatency)

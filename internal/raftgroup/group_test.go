@@ -340,6 +340,23 @@ func stopNodesTogether(nodes ...*testNode) {
 	stopNodes(nodes...)
 }
 
+func TestShedLeadershipMovesToALoadedNodeOnlyIfThatIsFaster(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	setCondition := func(index int, condition Condition) { c.nodes[index].process.Load().host.SetCondition(condition) }
+	setCondition(1, Condition{Loaded: true, SpareRate: 90})
+	setCondition(2, Condition{Loaded: true, SpareRate: 110})
+	setCondition(0, Condition{ShedGroups: []string{"another"}, Rate: 100})
+	c.requireStable("only another group is shed", func() bool { return c.nodes[0].getStatus().Leading })
+	setCondition(1, Condition{ShedGroups: []string{testGroupName}})
+	setCondition(0, Condition{ShedGroups: []string{testGroupName}, Rate: 120})
+	c.requireStable("no other node is faster", func() bool { return c.nodes[0].getStatus().Leading })
+	setCondition(0, Condition{ShedGroups: []string{testGroupName}, Rate: 100})
+	c.waitForLeader(c.nodes[2])
+	c.requireStable("a shed group does not return", func() bool { return c.nodes[2].getStatus().Leading })
+	setCondition(0, Condition{})
+	c.waitForLeader(c.nodes[0])
+}
+
 func TestLeadershipLeavesASlowNetworkOnlyForANodeWithCapacity(t *testing.T) {
 	c := startCluster(t, 3, 3)
 	setCondition := func(index int, condition Condition) { c.nodes[index].process.Load().host.SetCondition(condition) }

@@ -23,7 +23,9 @@ type leaderView struct {
 	placement      *Placement
 	configIsRecent bool
 	diskStuck      bool
-	slowNetwork    bool
+	groupName      string
+	isShed         bool
+	rate           float64 // Condition.Rate.
 	writeLatency   time.Duration
 	responsive     map[uint64]bool // Members that answered a heartbeat within the election timeout, and the leader.
 	replicating    map[uint64]bool // Responsive members that have been sent every entry within the flow control window.
@@ -36,10 +38,11 @@ func (r *replica) getLeaderView() *leaderView {
 	if !r.leading {
 		return nil
 	}
+	condition := r.host.condition.Load()
 	view := &leaderView{
 		selfID: r.id, term: r.term, config: r.config, placement: r.group.placement.Load(),
 		diskStuck: r.isDiskStuckLocked(), writeLatency: r.disk.writeLatency,
-		slowNetwork:    r.host.condition.Load().SlowNetwork,
+		groupName: r.group.key.Name, isShed: condition.shedsGroup(r.group.key.Name), rate: condition.Rate,
 		configIsRecent: r.tickCount < r.configTick+removalDelayTicks,
 		responsive:     map[uint64]bool{}, replicating: map[uint64]bool{},
 	}

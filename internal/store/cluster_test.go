@@ -265,6 +265,8 @@ func (r *testReplica) ProposeInTerm(term uint64, command []byte) error {
 	return nil
 }
 
+func (r *testReplica) GetWorkShare(string) float64 { return 1 }
+
 func (r *testReplica) GetStorageTopology() Topology {
 	r.cluster.mutex.Lock()
 	defer r.cluster.mutex.Unlock()

@@ -62,6 +62,8 @@ type Topology = erasure.Topology
 // Coordinator is the process that a Node belongs to. Its methods are called concurrently.
 type Coordinator interface {
 	GetStorageTopology() Topology
+	// GetWorkShare returns the fraction of its usual work that a member asks for.
+	GetWorkShare(nodeName string) float64
 	// GetTraceState returns the coverage log, and the accepted triggers of a trace that no committed revision has finished.
 	GetTraceState(shard int, id model.TraceID) status.State
 	// ListPendingTraces returns the traces that have such triggers.
@@ -143,7 +145,8 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 	node.disk = node.newDiskMonitor(filepath.Dir(directory))
 	node.holders = erasure.NewCluster(erasure.ClusterOptions{
 		LocalName: node.name, Network: node.network, IsDiskLow: node.disk.IsLow, Logger: node.logger,
-		GetTopology: coordinator.GetStorageTopology, MinParity: node.config.Parity, MinSlowDelay: node.minSlowDelay, MemoryLimitBytes: node.config.MemoryLimitBytes,
+		GetTopology: coordinator.GetStorageTopology, GetWorkShare: coordinator.GetWorkShare,
+		MinParity: node.config.Parity, MinSlowDelay: node.minSlowDelay, MemoryLimitBytes: node.config.MemoryLimitBytes,
 		FullBlobBytes: min(defaultPackBytes, node.config.getMaxBlobBytes()),
 		Disk: &fragment.Disk{
 			Directory: directory, ScrubReader: node.scrubReader, HasSpace: node.disk.HasSpace, Logger: node.logger, CorruptBytes: node.metrics.corruptBytes,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
@@ -35,6 +36,8 @@ type connection struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	openedAt time.Time
+	// shedThreshold is uniform in [0, 1), so that a coordinator keeps the share of its agents that it asks for.
+	shedThreshold float64
 
 	// Guarded by Uplink.mutex.
 	routing                  *wire.Routing
@@ -63,7 +66,7 @@ type connection struct {
 
 // serveConnection handles frames until the connection fails or ctx ends, and returns the cause.
 func (u *Uplink) serveConnection(ctx context.Context, p *peer, socket net.Conn) error {
-	c := &connection{uplink: u, peer: p, conn: wire.NewConn(socket, wire.ConnOptions{}), openedAt: time.Now()}
+	c := &connection{uplink: u, peer: p, conn: wire.NewConn(socket, wire.ConnOptions{}), openedAt: time.Now(), shedThreshold: rand.Float64()}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.conn.SetPhase(u.phase + pacing.Period/2) // By then an answer has usually carried the triggers and updates.
 	// Closing a TLS socket may block, so it must not delay the next connection attempt.

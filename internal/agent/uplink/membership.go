@@ -35,9 +35,11 @@ func (u *Uplink) GetRecoveryAdvice() string {
 	return ""
 }
 
-// isSlowLocked also consults the other connections, because the news may be queued behind span data on c.
+// isSlowLocked reports whether the coordinator of c sheds this agent. It also consults the other connections, because the news may be queued behind span data on c.
 func (c *connection) isSlowLocked(connections []*connection) bool {
 	return slices.ContainsFunc(connections, func(other *connection) bool {
-		return slices.ContainsFunc(other.routing.Targets, func(target wire.Target) bool { return target.Slow && target.Name == c.routing.Sender })
+		return slices.ContainsFunc(other.routing.Targets, func(target wire.Target) bool {
+			return target.Name == c.routing.Sender && target.GetWorkShare() <= c.shedThreshold
+		})
 	})
 }

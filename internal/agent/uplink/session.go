@@ -54,7 +54,7 @@ type gatewayPreference struct {
 
 // getSuspicionLocked rates the evidence that c does not work as a gateway. First-hand evidence counts most: missed
 // heartbeats, or its own report that it is cut off. Otherwise each gateway that cannot reach it counts twice, and
-// a slow network once.
+// a request to leave it once.
 func (c *connection) getSuspicionLocked(now time.Time, connections []*connection) (suspicion int) {
 	scale := getLowestTimeoutScale(connections)
 	if c.unansweredHeartbeats > scale || !c.reachesMajorityLocked() {

@@ -148,7 +148,8 @@ func (l *link) applyRouting(routing *wire.Routing) error {
 	if routing.ClusterID != l.hub.routing.ClusterID || len(routing.Targets) != 1 {
 		return fmt.Errorf("routing has cluster %s and %d targets, expected %s and 1", routing.ClusterID, len(routing.Targets), l.hub.routing.ClusterID)
 	}
-	l.target = wire.Target{Name: routing.Sender, Channel: l.id, Slow: routing.Targets[0].Slow, Leading: routing.Targets[0].Leading}
+	peer := routing.Targets[0]
+	l.target = wire.Target{Name: routing.Sender, Channel: l.id, Slow: peer.Slow, ShedShare: peer.ShedShare, Leading: peer.Leading}
 	l.recoveryAdvice = routing.RecoveryAdvice
 	l.peerTimeoutScale = routing.GetTimeoutScale()
 	l.hub.linksChanged.Notify()

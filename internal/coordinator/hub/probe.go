@@ -128,13 +128,22 @@ func (h *Hub) SetSaturated(isSaturated bool) { h.isSaturated.Store(isSaturated) 
 func (h *Hub) HealthChanged() <-chan struct{} { return h.healthChanged }
 
 // IsNodeSlow reports whether the named coordinator, which may be this one, finds its network much slower than its peers'.
-func (h *Hub) IsNodeSlow(name string) bool {
+func (h *Hub) IsNodeSlow(name string) bool { return h.findTarget(name).Slow }
+
+// GetWorkShare returns the fraction of its usual work that the named coordinator, which may be this one, asks for.
+func (h *Hub) GetWorkShare(name string) float64 { return h.findTarget(name).GetWorkShare() }
+
+// findTarget returns what a coordinator has announced, which is nothing if this node has no link to it.
+func (h *Hub) findTarget(name string) *wire.Target {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	for _, l := range h.links {
 		if l.target.Name == name {
-			return l.target.Slow
+			return new(l.target)
 		}
 	}
-	return h.health.IsSlow() && h.routing.Sender == name
+	if h.routing != nil && h.routing.Sender == name {
+		return &wire.Target{Slow: h.health.IsSlow(), ShedShare: h.routing.Targets[0].ShedShare}
+	}
+	return &wire.Target{}
 }

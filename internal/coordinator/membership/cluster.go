@@ -190,8 +190,13 @@ func (c *Cluster) SetTimeoutScales(election, stream int) {
 	c.raftHost.SetTimeoutScales(election, stream)
 }
 
-// SetCondition is raftgroup.Host.SetCondition.
-func (c *Cluster) SetCondition(condition raftgroup.Condition) { c.raftHost.SetCondition(condition) }
+// SetCondition is raftgroup.Host.SetCondition, with the groups of shedShards as condition.ShedGroups.
+func (c *Cluster) SetCondition(shedShards []int, condition raftgroup.Condition) {
+	for _, shard := range shedShards {
+		condition.ShedGroups = append(condition.ShedGroups, formatGroupName(shard))
+	}
+	c.raftHost.SetCondition(condition)
+}
 
 // getLedMetadataGroup returns nil unless this node leads the metadata group.
 func (c *Cluster) getLedMetadataGroup() *raftgroup.Group {

@@ -41,6 +41,16 @@ func (t *Topology) FindNode(name string) (Node, bool) {
 	return Node{}, false
 }
 
+// ListPreferredShards returns the shards whose preferred leader has the given name, in order.
+func (t *Topology) ListPreferredShards(name string) (shards []int) {
+	for shard, names := range t.Shards {
+		if names[0] == name {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
 func (t *Topology) listAddresses() []string {
 	addresses := make([]string, len(t.Nodes))
 	for i, node := range t.Nodes {

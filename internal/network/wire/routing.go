@@ -46,8 +46,18 @@ type Target struct {
 	// Silent says that the link has stopped delivering frames, and has not timed out yet.
 	Silent bool
 	// Slow says that the coordinator finds its own network much slower than those of its peers.
-	Slow    bool
-	Leading []Leadership
+	Slow bool
+	// ShedShare is the fraction of its agents and fragments that a coordinator with a lower rate than its peers gives up.
+	ShedShare float32
+	Leading   []Leadership
+}
+
+// GetWorkShare returns the fraction of its usual work that the coordinator should get.
+func (t *Target) GetWorkShare() float64 {
+	if t.Slow {
+		return 0
+	}
+	return 1 - float64(t.ShedShare)
 }
 
 // Leadership is a claim to lead a shard. Of several claims, the one with the highest term holds.
@@ -71,7 +81,7 @@ func AppendRouting(dst []byte, routing *Routing) []byte {
 
 func encodeTarget(target Target) *wirepb.Target {
 	return &wirepb.Target{
-		Name: toUTF8(target.Name), Channel: uint32(target.Channel), IsSilent: target.Silent, IsSlow: target.Slow,
+		Name: toUTF8(target.Name), Channel: uint32(target.Channel), IsSilent: target.Silent, IsSlow: target.Slow, ShedShare: encodeShare(target.ShedShare),
 		Leading: convertEach(target.Leading, func(claim Leadership) *wirepb.Leadership {
 			return &wirepb.Leadership{Shard: uint32(claim.Shard), Term: claim.Term}
 		}),
@@ -97,7 +107,7 @@ func DecodeRouting(body []byte, routing *Routing) error {
 
 func decodeTarget(message *wirepb.Target) Target {
 	return Target{
-		Name: message.Name, Channel: ChannelID(message.Channel), Silent: message.IsSilent, Slow: message.IsSlow,
+		Name: message.Name, Channel: ChannelID(message.Channel), Silent: message.IsSilent, Slow: message.IsSlow, ShedShare: decodeShare(message.ShedShare),
 		Leading: convertEach(message.Leading, func(claim *wirepb.Leadership) Leadership {
 			return Leadership{Shard: int(claim.Shard), Term: claim.Term}
 		}),

@@ -76,7 +76,7 @@ func (s *Shard) findLowestShare(layout catalog.Layout) float64 {
 // canExtend is false if the blob is full, or one of its nodes has become much slower. On a quiet cluster a blob lasts for an hour.
 func (s *Shard) canExtend(blob *openBlob, dataBytes int64) bool {
 	totalBytes := (blob.allocatedBytes + getPieceBytes(blob.Layout, dataBytes)) * int64(blob.DataCount)
-	return totalBytes <= s.BlobBytes && s.findLowestShare(blob.Layout) > blob.lowestShare/2
+	return totalBytes <= s.BlobBytes && s.findLowestShare(blob.Layout) >= blob.lowestShare/2
 }
 
 func (s *Shard) allocateStripe(term uint64, dataBytes int64) (_ allocation, isAllocated bool) {

@@ -41,6 +41,8 @@ type ClusterOptions struct {
 	Disk        *fragment.Disk
 	Network     *transport.Network
 	GetTopology func() Topology
+	// GetWorkShare returns the highest fraction of its blobs that a node asks for. It may be nil.
+	GetWorkShare func(name string) float64
 	// MinParity is the number of nodes whose loss a blob survives, if that exceeds a minority of a shard's replicas.
 	MinParity int
 	// MinSlowDelay is the latency from which a write is repeated at any cost in space. No poll or write times out before it.
@@ -101,7 +103,7 @@ func NewCluster(options ClusterOptions) *Cluster {
 	}
 	return &Cluster{
 		ClusterOptions: options, incarnation: rand.Uint64(), rebuilds: semaphore.NewWeighted(rebuildCount * smallBlobsPerRebuild),
-		shares: shareTracker{slack: options.MinSlowDelay / shareSlackDivisor}, earlyRepetitions: rate.NewLimiter(rate.Every(earlyRepetitionInterval), earlyRepetitionBurst),
+		shares: shareTracker{slack: options.MinSlowDelay / shareSlackDivisor, getLimit: options.GetWorkShare}, earlyRepetitions: rate.NewLimiter(rate.Every(earlyRepetitionInterval), earlyRepetitionBurst),
 		repeatedBytes: rate.NewLimiter(repeatedBytesPerSecond, repeatedBurstBytes),
 		placement:     &placement{}, nodes: make(map[string]*nodeState), shards: make(map[*Shard]bool), confirmedShards: make(map[int]bool),
 	}

@@ -42,6 +42,8 @@ type nodeRate struct {
 type shareTracker struct {
 	// slack is added to every latency, so that a difference below it makes no node slow.
 	slack time.Duration
+	// getLimit is ClusterOptions.GetWorkShare.
+	getLimit func(name string) float64
 
 	mutex sync.Mutex
 	rates map[string]*nodeRate
@@ -84,12 +86,16 @@ func (t *shareTracker) updateSharesLocked() {
 
 // getShare returns the fraction of its blobs that a node should get.
 func (t *shareTracker) getShare(name string) float64 {
+	limit := 1.0
+	if t.getLimit != nil {
+		limit = t.getLimit(name)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if rate := t.rates[name]; rate != nil {
-		return rate.share
+		return min(rate.share, limit)
 	}
-	return 1
+	return limit
 }
 
 // getMeanLatency returns zero for an unknown node.
@@ -104,13 +110,14 @@ func (t *shareTracker) getMeanLatency(name string) time.Duration {
 
 // admitToBlob reports whether a node should be part of the next blob that has a position for it. It spreads the refusals evenly.
 func (t *shareTracker) admitToBlob(name string) bool {
+	share := t.getShare(name)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	rate := t.rates[name]
 	if rate == nil {
-		return true
+		return share > 0
 	}
-	admittedCount, remainder := math.Modf(rate.credit + rate.share)
+	admittedCount, remainder := math.Modf(rate.credit + share)
 	rate.credit = remainder
 	return admittedCount > 0
 }

@@ -425,6 +425,7 @@ type Target struct {
 	IsSilent      bool                   `protobuf:"varint,3,opt,name=is_silent,json=isSilent,proto3" json:"is_silent,omitempty"`
 	IsSlow        bool                   `protobuf:"varint,4,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	Leading       []*Leadership          `protobuf:"bytes,5,rep,name=leading,proto3" json:"leading,omitempty"`
+	ShedShare     uint32                 `protobuf:"varint,6,opt,name=shed_share,json=shedShare,proto3" json:"shed_share,omitempty"` // share
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +493,13 @@ func (x *Target) GetLeading() []*Leadership {
 		return x.Leading
 	}
 	return nil
+}
+
+func (x *Target) GetShedShare() uint32 {
+	if x != nil {
+		return x.ShedShare
+	}
+	return 0
 }
 
 type Leadership struct {
@@ -1698,13 +1706,15 @@ const file_internal_network_wire_wirepb_wire_proto_rawDesc = "" +
 	"\vCoordinator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"\xa0\x01\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"\xbf\x01\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\rR\achannel\x12\x1b\n" +
 	"\tis_silent\x18\x03 \x01(\bR\bisSilent\x12\x17\n" +
 	"\ais_slow\x18\x04 \x01(\bR\x06isSlow\x122\n" +
-	"\aleading\x18\x05 \x03(\v2\x18.retrace.wire.LeadershipR\aleading\"6\n" +
+	"\aleading\x18\x05 \x03(\v2\x18.retrace.wire.LeadershipR\aleading\x12\x1d\n" +
+	"\n" +
+	"shed_share\x18\x06 \x01(\rR\tshedShare\"6\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
