@@ -51,10 +51,12 @@ func (n *Node) getNodeStatus(context.Context, struct{}) (*nodeStatus, error) {
 		}
 		status.Members[replica.shardIndex] = names
 		if leader := replica.leadership.Load(); leader != nil {
+			backlog := replica.DescribeBacklog()
 			status.LedShards = append(status.LedShards, model.ShardStatus{
 				Shard: replica.shardIndex, Leader: n.cluster.GetSelf().Name, Term: leader.term, Replicas: names,
 				PendingCount: replica.CountPending() + leader.CountUnsettled(), Load: leader.GetLoad(), StorageFull: !replica.store.HasCapacity(),
 				DeferredCount: replica.CountDeferred(), DrainSeconds: leader.GetDrainTime().Seconds(),
+				GrantedCount: backlog.GrantedCount, BacklogStart: backlog.Start, BacklogEnd: backlog.End,
 				DegradedBytes: replica.store.CountDegradedBytes(),
 			})
 		}

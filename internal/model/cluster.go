@@ -72,6 +72,11 @@ type ShardStatus struct {
 	// DeferredCount is the part of PendingCount that waits on its hosts, and DrainSeconds the expected time for it.
 	DeferredCount int     `json:"deferred_count"`
 	DrainSeconds  float64 `json:"drain_s"`
+	// GrantedCount is the part of PendingCount that was deferred, and is being collected.
+	GrantedCount int `json:"granted_count"`
+	// The deferred and granted traces were accepted from BacklogStart to BacklogEnd, on the shard's own clock.
+	BacklogStart time.Duration `json:"backlog_start_ns"`
+	BacklogEnd   time.Duration `json:"backlog_end_ns"`
 	// Load is the backlog relative to its limit. Deferrals or refusals start at 1.
 	Load float64 `json:"load"`
 	// StorageFull says that the shard refuses all triggers for lack of space.

@@ -39,7 +39,6 @@ func TestDeferralHazards(t *testing.T) {
 }
 
 func TestCommandsBehindABacklog(t *testing.T) {
-	testutil.StartKnownIssue(t)
 	runBacklogCases(t, map[string]func(*testing.T, *url.URL){
 		"backup":             testBackupHasTheLastDeferredTrace,
 		"deletion by filter": testDeletionByFilterFindsTheLastDeferredTrace,

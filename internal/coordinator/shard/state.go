@@ -161,6 +161,28 @@ func (s *State) CountDeferred() int {
 	return s.pending.deferredCount
 }
 
+// Backlog describes the pending traces that are or were deferred.
+type Backlog struct {
+	// GrantedCount is the number of those that have their grant.
+	GrantedCount int
+	// Start and End are the lowest and the highest PendingTrace.PendingSince.
+	Start, End time.Duration
+}
+
+// DescribeBacklog reads every pending trace.
+func (s *State) DescribeBacklog() (backlog Backlog) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	backlog.Start = s.GetTime()
+	for entry := range s.pending.entries.iterateEntries() {
+		if entry.deferral != NotDeferred {
+			backlog.GrantedCount += 1 - countDeferred(entry.deferral)
+			backlog.Start, backlog.End = min(backlog.Start, entry.pendingSince), max(backlog.End, entry.pendingSince)
+		}
+	}
+	return backlog
+}
+
 // CountPending returns the number of traces with unfinished triggers.
 func (s *State) CountPending() int {
 	s.mutex.RLock()
