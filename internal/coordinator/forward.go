@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -131,6 +132,7 @@ func (o shardOperation[Request, Response]) makeAttempt(
 	return response, err
 }
 
+// listReplicaNodes returns this node, and then the other replicas in random order, with the slow ones last.
 func (n *Node) listReplicaNodes(shard int) []membership.Node {
 	topology, self := n.cluster.GetTopology(), n.cluster.GetSelf()
 	var nodes []membership.Node
@@ -139,6 +141,7 @@ func (n *Node) listReplicaNodes(shard int) []membership.Node {
 			nodes = append(nodes, node)
 		}
 	}
+	slices.SortStableFunc(nodes, func(a, b membership.Node) int { return cmp.Compare(n.hub.GetWorkShare(b.Name), n.hub.GetWorkShare(a.Name)) })
 	return slices.Insert(nodes, 0, self)
 }
 

@@ -196,7 +196,7 @@ func (c *Cluster) listUnresponsive(now time.Time) (names []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for name, node := range c.nodes {
-		if !node.isResponsive(now) {
+		if !node.isResponsive(now) || name != c.LocalName && c.shares.getShare(name) < minShare {
 			names = append(names, name)
 		}
 	}
