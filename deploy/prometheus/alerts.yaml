@@ -90,6 +90,28 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The network of {{ $labels.instance }} is slow."}
+      - alert: RetraceCoordinatorSlow
+        expr: retrace_coordinator_work_share_ratio < 1 unless retrace_coordinator_network_slow == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is slower than its peers, and has given work to them."}
+      - alert: RetraceBacklogLong
+        expr: max(retrace_coordinator_drain_seconds) > 120
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Deferred traces need {{ $value | humanizeDuration }} to drain. Until then only their hosts have them."}
+      - alert: RetraceAnswersSlow
+        expr: sum(rate(retrace_coordinator_slow_answers_total[2m])) > 0.1 * sum(rate(retrace_coordinator_triggers_total{outcome="accepted"}[2m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over a tenth of the answers to triggers take 1.5 s or more. See retrace_coordinator_stage_seconds."}
+      - alert: RetraceTracesUnverified
+        expr: >-
+          sum(rate(retrace_coordinator_finished_traces_total{status="incomplete",gap="none"}[2m]))
+          > 0.5 * sum(rate(retrace_coordinator_finished_traces_total{gap="none"}[2m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Most traces with no gap end unverified. Their field missing names the host and the reason."}
       - alert: RetraceReplicaBehind
         expr: retrace_store_missing_bytes > 100e6
         for: 30m

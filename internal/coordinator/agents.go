@@ -138,7 +138,8 @@ func (n *Node) describeHosts() []model.AgentStatus {
 			Left: !leftAt.IsZero(), Expired: isExpired, LastHeardAt: host.GetLastHeardAt().UTC().Truncate(time.Millisecond),
 			Version: host.GetHello().Build.Release, SettingsRevision: host.GetHello().Settings.Revision, HasSettingsError: heartbeat.HasSettingsError,
 			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped, HeaviestServices: heartbeat.HeaviestServices,
-			PinCount: heartbeat.PinCount, PinnedBytes: heartbeat.PinnedBytes, PinPressure: heartbeat.PinPressure, RuleDrops: heartbeat.RuleDrops,
+			PinCount: heartbeat.PinCount, WaitingPinCount: heartbeat.WaitingPinCount,
+			PinnedBytes: heartbeat.PinnedBytes, PinPressure: heartbeat.PinPressure, RuleDrops: heartbeat.RuleDrops,
 		})
 	}
 	for _, record := range n.cluster.GetHosts() {

@@ -13,12 +13,16 @@ const (
 	maxNamesPerProblem = 5
 	// minHistorySeconds is also the threshold of the alert RetraceHistoryShort.
 	minHistorySeconds = 10
+	// These are also the thresholds of the alerts RetraceAnswersSlow and RetraceTracesUnverified.
+	maxSlowAnswerShare, maxUnverifiedShare = 0.1, 0.5
+	// minProblemRate is more than two cases in 10 s, so that one trigger does not decide the health of a quiet cluster.
+	minProblemRate = 0.25
 )
 
 // assessHealth sets Problems and Health from the other fields of status.
 func assessHealth(status *model.ClusterStatus) {
 	status.Health, status.Problems = model.HealthOK, []model.Problem{}
-	for _, problem := range slices.Concat(listFailures(status), listDegradations(status), listExportProblems(status.Coordinators)) {
+	for _, problem := range slices.Concat(listFailures(status), listDegradations(status), listSlowness(status), listExportProblems(status.Coordinators)) {
 		if problem.Cause != "" {
 			status.Problems = append(status.Problems, problem)
 			status.Health = status.Problems[0].Severity
@@ -131,6 +135,41 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 		Impact: "They may overwrite the spans of a slow request before its trigger arrives.",
 		Remedy: "Raise --buffer-size on these hosts, or reduce the spans of their heaviest service.",
 	}}
+}
+
+// listSlowness is like listFailures.
+func listSlowness(status *model.ClusterStatus) []model.Problem {
+	outcomes, acceptedPerSecond := status.OutcomesPerSecond, 0.0
+	for _, counts := range status.Triggers {
+		acceptedPerSecond += counts.AcceptedPerSecond
+	}
+	return []model.Problem{{
+		Severity: model.HealthDegraded, Code: "coordinator_slow",
+		Cause: describeMatches("Coordinators that have given work to others because they are slow", status.Coordinators,
+			func(node model.CoordinatorStatus) (any, bool) {
+				return fmt.Sprintf("%s: %.0f%%", node.Name, 100*node.ShedShare), node.ShedShare > 0
+			}),
+		Impact: "The cluster has less capacity for a storm.",
+		Remedy: "Compare their processors, disks and networks with the others'. The work returns by itself once they keep up.",
+	}, {
+		Severity: model.HealthDegraded, Code: "answers_slow",
+		Cause:  describeShare(fmt.Sprintf("Triggers whose answer took %s or more", model.SlowAnswerDelay), outcomes.SlowAnswers, acceptedPerSecond, maxSlowAnswerShare),
+		Impact: "Callers wait, and get `stored: false` or a timeout. Until those spans are stored, they exist only on their hosts.",
+		Remedy: "Find the stage that waits in retrace_coordinator_stage_seconds: the hosts, the log or the store.",
+	}, {
+		Severity: model.HealthDegraded, Code: "traces_unverified",
+		Cause:  describeShare("Traces with no gap that ended unverified", outcomes.Unverified, outcomes.Unverified+outcomes.Complete, maxUnverifiedShare),
+		Impact: "They are probably whole, but some host has not proved that it has no spans of them, so they are incomplete.",
+		Remedy: "Read `missing` in one of them for the host and the reason.",
+	}}
+}
+
+// describeShare returns a sentence with the share that one rate is of another, or "" unless that exceeds maxShare.
+func describeShare(subject string, perSecond, totalPerSecond, maxShare float64) string {
+	if perSecond < minProblemRate || perSecond <= maxShare*totalPerSecond {
+		return ""
+	}
+	return fmt.Sprintf("%s in the last 10 s: %.0f%%.", subject, 100*perSecond/max(totalPerSecond, perSecond))
 }
 
 // listExportProblems is like listFailures.

@@ -114,7 +114,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	node.goroutines.Go(func() { node.followCondition(ctx) })
 	node.goroutines.Go(func() { node.followShare(ctx) })
 	node.goroutines.Go(func() { node.repeatOwnDeletions(ctx) })
-	node.goroutines.Go(func() { node.triggerHistory.sampleCounts(ctx, node.metrics.ListTriggerCounts) })
+	node.goroutines.Go(func() { node.triggerHistory.sampleCounts(ctx, node.metrics) })
 	node.goroutines.Go(func() {
 		if err := node.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("cluster listener failed", "error", err)

@@ -52,8 +52,8 @@ func TestTriggerTotalsSurviveAStopAndARestart(t *testing.T) {
 	var viewer triggerHistory
 	buildReports := func(startSeconds int64, acceptedCount uint64) map[string]triggerReport {
 		var peer triggerHistory
-		peer.addSample(time.Unix(startSeconds, 0), nil)
-		return map[string]triggerReport{"peer": peer.buildReport(time.Unix(startSeconds+10, 0), []model.TriggerCounts{{Name: "slow", Accepted: acceptedCount}})}
+		peer.addSample(time.Unix(startSeconds, 0), nil, model.OutcomeCounts{})
+		return map[string]triggerReport{"peer": peer.buildReport(time.Unix(startSeconds+10, 0), []model.TriggerCounts{{Name: "slow", Accepted: acceptedCount}}, model.OutcomeCounts{})}
 	}
 	require.Equal(t, []model.TriggerCounts{{Name: "slow", Accepted: 50, AcceptedPerSecond: 5}}, viewer.mergeReports(buildReports(1, 50)))
 	require.Equal(t, []model.TriggerCounts{{Name: "slow", Accepted: 50}}, viewer.mergeReports(nil))

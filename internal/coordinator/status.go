@@ -23,6 +23,7 @@ const (
 type nodeStatus struct {
 	UnreadyReason    string
 	PairedWith       string
+	ShedShare        float64
 	LedShards        []model.ShardStatus
 	Members          map[int][]string // By shard, as this node's replica has applied them.
 	Triggers         triggerReport
@@ -33,7 +34,8 @@ type nodeStatus struct {
 
 func (n *Node) getNodeStatus(context.Context, struct{}) (*nodeStatus, error) {
 	status := &nodeStatus{
-		Triggers: n.triggerHistory.buildReport(time.Now(), n.metrics.ListTriggerCounts()), Members: map[int][]string{},
+		Triggers:  n.triggerHistory.buildReport(time.Now(), n.metrics.ListTriggerCounts(), n.metrics.GetOutcomeCounts()),
+		ShedShare: 1 - n.hub.GetWorkShare(n.cluster.GetSelf().Name), Members: map[int][]string{},
 		Version: n.cluster.GetBuild().Release, SettingsRevision: n.cluster.GetSettings().Revision, Export: n.export.GetStatus(time.Now()),
 	}
 	if err := n.CheckReady(); err != nil {
@@ -91,11 +93,12 @@ func (n *Node) GetClusterStatus(ctx context.Context) (status model.ClusterStatus
 			answer = nodeStatus{UnreadyReason: result.Err.Error()}
 		} else {
 			reports[node.Name] = answer.Triggers
+			status.OutcomesPerSecond.AddScaled(answer.Triggers.OutcomesPerSecond, 1)
 		}
 		answers[index], status.Coordinators[index] = answer, model.CoordinatorStatus{
 			Name: node.Name, Zone: node.Zone, Address: node.Address,
 			Reachable: result.Err == nil, Ready: answer.UnreadyReason == "", Reason: answer.UnreadyReason,
-			PairedWith: answer.PairedWith, Version: answer.Version, SettingsRevision: answer.SettingsRevision,
+			PairedWith: answer.PairedWith, ShedShare: answer.ShedShare, Version: answer.Version, SettingsRevision: answer.SettingsRevision,
 			ExportError: answer.Export.Failure, ExportStalledSeconds: answer.Export.StalledFor.Seconds(), ExportRefusedCount: answer.Export.RefusedCount,
 			ExportDiscardedSpanCount: answer.Export.DiscardedSpanCount, ExportDiscardReason: answer.Export.DiscardReason,
 		}

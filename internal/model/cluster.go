@@ -36,6 +36,8 @@ type ClusterStatus struct {
 	// Triggers counts decisions since each coordinator started. It keeps what ReportedBy last heard from a coordinator
 	// that has stopped or restarted since.
 	Triggers []TriggerCounts `json:"triggers"`
+	// OutcomesPerSecond has averages of about the last 10 s.
+	OutcomesPerSecond OutcomeCounts `json:"outcomes_per_s"`
 }
 
 // CoordinatorStatus describes one coordinator node.
@@ -46,6 +48,8 @@ type CoordinatorStatus struct {
 	Reachable bool   `json:"reachable"`
 	Ready     bool   `json:"ready"`
 	Reason    string `json:"reason,omitempty"` // Why the node is not ready.
+	// ShedShare is the fraction of its usual work that a slow node has given to others.
+	ShedShare float64 `json:"shed_share"`
 	// PairedWith names a node without which some replica of this one can form no majority.
 	PairedWith string `json:"paired_with,omitempty"`
 	// Version and SettingsRevision are zero for an unreachable node.
@@ -95,6 +99,7 @@ type AgentStatus struct {
 	HistorySeconds   float64   `json:"history_s"`
 	Wrapped          bool      `json:"wrapped"`
 	PinCount         uint64    `json:"pin_count"`
+	WaitingPinCount  uint64    `json:"waiting_pin_count"` // The pins of deferred traces. The host has their only copy.
 	PinnedBytes      uint64    `json:"pinned_bytes"`
 	PinPressure      float64   `json:"pin_pressure"`
 	Version          string    `json:"version"`
@@ -114,9 +119,32 @@ type TriggerCounts struct {
 	Refused  uint64 `json:"refused"`
 	// Limited counts those that the setting trigger_limits refused.
 	Limited uint64 `json:"limited"`
+	// Muted is the part of Limited that was refused because the name is muted.
+	Muted uint64 `json:"muted"`
 	// The rates are averages of about the last 10 s.
 	AcceptedPerSecond float64 `json:"accepted_per_s"`
 	RefusedPerSecond  float64 `json:"refused_per_s"`
+	LimitedPerSecond  float64 `json:"limited_per_s"`
+	MutedPerSecond    float64 `json:"muted_per_s"`
+}
+
+// SlowAnswerDelay is the time from a trigger's admission after which its answer counts as slow. No answer waits longer for the store.
+const SlowAnswerDelay = 1500 * time.Millisecond
+
+// OutcomeCounts counts how admitted triggers ended.
+type OutcomeCounts struct {
+	// SlowAnswers took SlowAnswerDelay or more.
+	SlowAnswers float64 `json:"slow_answers"`
+	// Complete and Unverified count traces by their first status. An unverified one is incomplete, and has no gap.
+	Complete   float64 `json:"complete"`
+	Unverified float64 `json:"unverified"`
+}
+
+// AddScaled adds factor times other.
+func (c *OutcomeCounts) AddScaled(other OutcomeCounts, factor float64) {
+	c.SlowAnswers += factor * other.SlowAnswers
+	c.Complete += factor * other.Complete
+	c.Unverified += factor * other.Unverified
 }
 
 // GetBacklog returns the count of deferred traces, and the expected time until all are collected.

@@ -60,6 +60,7 @@ type HostStatus struct {
 	SpanHistory      time.Duration // The time for which the ring has the spans of all services.
 	Wrapped          bool          // The ring has overwritten spans, so SpanHistory is limited by its size.
 	PinCount         uint64
+	WaitingPinCount  uint64 // The pins whose trigger is deferred.
 	PinnedBytes      uint64 // Firm pins, in the arena and spilled.
 	PinCapacityBytes uint64
 	// PinPressure is the used share of the pin bytes, or the square of that of the pin slots if it is higher.

@@ -33,7 +33,11 @@ func TestClusterStatusCountsTriggersThatAnAgentRefuses(t *testing.T) {
 		require.ErrorContains(t, cluster.Agents[0].Client.Trigger(t.Context(), newTraceID(), "noisy"), "mutes its name")
 	}
 	waitForClusterStatus(t, cluster.Coordinators[0], "the status counts the muted triggers", func(status model.ClusterStatus) bool {
-		return slices.Equal(status.Triggers, []model.TriggerCounts{{Name: "noisy", Limited: 5}})
+		if len(status.Triggers) != 1 {
+			return false
+		}
+		rate := status.Triggers[0].MutedPerSecond
+		return rate > 0 && status.Triggers[0] == model.TriggerCounts{Name: "noisy", Limited: 5, Muted: 5, LimitedPerSecond: rate, MutedPerSecond: rate}
 	})
 }
 

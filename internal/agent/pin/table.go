@@ -273,6 +273,7 @@ func (t *Table) ReleaseScratch() {
 // matches keep creating those for minutes after a storm, and dismissed pins, which last as long as the ring's history.
 func (t *Table) FillStatus(status *model.HostStatus) {
 	status.PinCount = uint64(t.pinCount - min(t.arrivals.pinnedCount+t.dismissedCount, t.provisionalCount))
+	status.WaitingPinCount = uint64(t.waitingCount)
 	status.PinCapacityBytes = uint64(t.Arena.GetCapacityBytes())
 	if t.pinCount > t.provisionalCount {
 		status.PinnedBytes = uint64(t.getFirmBytes())

@@ -107,9 +107,12 @@ interface TraceSelection { failing?: string; trigger?: string; min_ms?: string; 
 
 interface CoordinatorStatus {
   name: string; address: string; zone?: string; reachable: boolean; ready: boolean; reason?: string; version: string; settings_revision: number;
-  started_at?: string;
+  shed_share: number; started_at?: string;
 }
-interface ShardStatus { shard: number; leader: string; term: number; replicas: string[]; pending_count: number; deferred_count: number; load: number; storage_full: boolean }
+interface ShardStatus {
+  shard: number; leader: string; term: number; replicas: string[]; pending_count: number; deferred_count: number; drain_s: number; load: number;
+  storage_full: boolean;
+}
 interface ServiceUsage { name: string; bytes_per_s: number; history_s: number }
 interface AgentStatus {
   host: string;
@@ -120,6 +123,7 @@ interface AgentStatus {
   history_s: number;
   wrapped: boolean;
   pin_count: number;
+  waiting_pin_count: number;
   pinned_bytes: number;
   pin_pressure: number;
   version: string;
@@ -128,7 +132,10 @@ interface AgentStatus {
   heaviest_services?: ServiceUsage[];
   last_heard_at?: string;
 }
-interface TriggerCounts { name: string; accepted: number; refused: number; limited: number; accepted_per_s: number; refused_per_s: number }
+interface TriggerCounts {
+  name: string; accepted: number; refused: number; limited: number;
+  accepted_per_s: number; refused_per_s: number; limited_per_s: number; muted_per_s: number;
+}
 interface Unresolved { name: string; setting: string; count: number; example_trace_id: string }
 interface ClusterStatus {
   cluster_version: number;

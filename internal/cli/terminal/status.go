@@ -30,21 +30,23 @@ func PrintStatus(output io.Writer, status model.ClusterStatus) error {
 	for _, node := range status.Coordinators {
 		table.AddRow(node.Name, node.Address, cmp.Or(node.Zone, "-"), cmp.Or(node.Version, "-"), formatRevision(node.SettingsRevision, node.Reachable), describeCoordinator(node))
 	}
-	table.AddSection("SHARD", "LEADER", "TERM", "PENDING", "DEFERRED", "LOAD", "REPLICAS")
+	table.AddSection("SHARD", "LEADER", "TERM", "PENDING", "DEFERRED", "DRAIN", "LOAD", "REPLICAS")
 	for _, shard := range status.Shards {
-		table.AddRow(shard.Shard, cmp.Or(shard.Leader, "none"), shard.Term, shard.PendingCount, shard.DeferredCount, formatShare(shard.Load), strings.Join(shard.Replicas, ", "))
+		table.AddRow(shard.Shard, cmp.Or(shard.Leader, "none"), shard.Term, shard.PendingCount, shard.DeferredCount, fmt.Sprintf("%.0fs", shard.DrainSeconds),
+			formatShare(shard.Load), strings.Join(shard.Replicas, ", "))
 	}
-	table.AddSection("HOST", "STATE", "HISTORY", "PINS", "PINNED", "PRESSURE", "VERSION", "SETTINGS", "LAST HEARD", "SERVICES")
+	table.AddSection("HOST", "STATE", "HISTORY", "PINS", "DEFERRED", "PINNED", "PRESSURE", "VERSION", "SETTINGS", "LAST HEARD", "SERVICES")
 	for _, host := range status.Hosts {
 		addHostRow(table, host)
 	}
 	addServiceUsages(table, status.Hosts)
 	addRuleDrops(table, status.Hosts)
 	if len(status.Triggers) > 0 {
-		table.AddSection("TRIGGER", "ACCEPTED", "REFUSED", "LIMITED", "ACCEPTED/S", "REFUSED/S")
+		table.AddSection("TRIGGER", "ACCEPTED", "REFUSED", "LIMITED", "ACCEPTED/S", "REFUSED/S", "LIMITED/S", "MUTED/S")
 	}
 	for _, counts := range status.Triggers {
-		table.AddRow(counts.Name, counts.Accepted, counts.Refused, counts.Limited, fmt.Sprintf("%.1f", counts.AcceptedPerSecond), fmt.Sprintf("%.1f", counts.RefusedPerSecond))
+		table.AddRow(counts.Name, counts.Accepted, counts.Refused, counts.Limited, formatRate(counts.AcceptedPerSecond), formatRate(counts.RefusedPerSecond),
+			formatRate(counts.LimitedPerSecond), formatRate(counts.MutedPerSecond))
 	}
 	if len(status.Triggers) > 0 {
 		table.AddSection(describeTotals(status.Coordinators))
@@ -98,6 +100,8 @@ func describeCoordinator(node model.CoordinatorStatus) string {
 		return "unreachable"
 	case !node.Ready:
 		return "not ready: " + node.Reason
+	case node.ShedShare > 0:
+		return "ready, slow: sheds " + formatShare(node.ShedShare)
 	}
 	return "ready"
 }
@@ -115,16 +119,22 @@ func addHostRow(table Table, host model.AgentStatus) {
 		} else if host.Left {
 			state = "left"
 		}
-		table.AddRow(host.Host, state, "-", "-", "-", "-", version, "-", lastHeard, services)
+		var pinCount, waitingPinCount any = "-", "-"
+		if host.PinCount > 0 && (!host.Left || host.Expired) { // The last heartbeat says what is lost unless the host returns.
+			pinCount, waitingPinCount = host.PinCount, host.WaitingPinCount
+		}
+		table.AddRow(host.Host, state, "-", pinCount, waitingPinCount, "-", "-", version, "-", lastHeard, services)
 		return
 	}
 	history := fmt.Sprintf("%.0fs", host.HistorySeconds)
 	if !host.Wrapped {
 		history += " (not full)"
 	}
-	table.AddRow(host.Host, "connected", history, host.PinCount, humanize.Bytes(host.PinnedBytes), formatShare(host.PinPressure),
+	table.AddRow(host.Host, "connected", history, host.PinCount, host.WaitingPinCount, humanize.Bytes(host.PinnedBytes), formatShare(host.PinPressure),
 		version, host.SettingsRevision, lastHeard, services)
 }
+
+func formatRate(perSecond float64) string { return fmt.Sprintf("%.1f", perSecond) }
 
 func formatShare(share float64) string { return fmt.Sprintf("%.0f%%", 100*share) }
 

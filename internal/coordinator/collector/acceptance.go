@@ -2,6 +2,7 @@ package collector
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -25,6 +26,9 @@ func (l *eventLoop) AnswerTrigger(requester collect.Requester, outcome model.Out
 			l.accepted.name = recipient.name
 		}
 		l.accepted.count++
+	}
+	if recipient.name != "" && time.Since(time.UnixMicro(recipient.admittedAtUnixMicro)) >= model.SlowAnswerDelay {
+		l.options.Metrics.slowAnswers.Inc()
 	}
 	if outcome == model.OutcomeAcceptedUnstored {
 		l.options.Metrics.unstoredAnswers.Inc()

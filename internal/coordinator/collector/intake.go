@@ -24,10 +24,11 @@ const (
 
 // waiter is the recipient of a trigger's outcome: an agent's session, a channel, or nobody.
 type waiter struct {
-	name      string // Of the trigger.
-	session   *hub.Session
-	requestID uint64
-	outcome   chan<- model.Outcome
+	name                string // Of the trigger.
+	session             *hub.Session
+	requestID           uint64
+	outcome             chan<- model.Outcome
+	admittedAtUnixMicro int64
 }
 
 // sendOutcome empties the waiter, so a second call does nothing.
@@ -213,7 +214,7 @@ func (in *intake) appendLocked(added shard.Submission, recipient waiter) {
 		in.options.proposer.wake.Notify()
 	}
 	batch := in.batches[len(in.batches)-1]
-	recipient.name = added.Trigger.Name
+	recipient.name, recipient.admittedAtUnixMicro = added.Trigger.Name, added.Trigger.AcceptedAtUnixMicro
 	batch.submissions, batch.waiters = append(batch.submissions, added), append(batch.waiters, recipient)
 	if in.unstartedCount++; added.Deferral == shard.NotDeferred && recipient.name != "" {
 		batch.creditCount++

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
 	"github.com/dalmora-pay/retrace/internal/coordinator/collect"
@@ -38,6 +39,7 @@ type Metrics struct {
 	// nameCount is the size of byName.
 	nameCount atomic.Int64
 
+	slowAnswers                                                                           prometheus.Counter
 	deferredTriggers                                                                      prometheus.Counter
 	worstDelay                                                                            prometheus.Gauge
 	deferredTraces, drainTime, windowShare                                                *prometheus.GaugeVec
@@ -63,6 +65,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		triggers:         prometheus.NewDesc("triggers_total", "Admission decisions.", []string{"name", "outcome"}, nil),
 		reopened:         newCounter("reopened_traces_total", "Revisions that follow an earlier one of their trace."),
 		unstoredAnswers:  newCounter("unstored_answers_total", "Accepted triggers that were answered before their spans were stored."),
+		slowAnswers:      newCounter("slow_answers_total", "Admitted triggers whose answer took 1.5 s or more."),
 		deferredTriggers: newCounter("deferred_triggers_total", "Accepted triggers that got no credit."),
 		deferredTraces:   newShardGauge("deferred_traces", "Traces of a led shard that wait on their hosts for a grant."),
 		drainTime:        newShardGauge("drain_seconds", "Expected time for the deferred traces of a led shard."),
@@ -136,9 +139,23 @@ func (m *Metrics) ListTriggerCounts() []model.TriggerCounts {
 			Accepted: counts[model.OutcomeAccepted].Load(),
 			Refused:  counts[model.OutcomeOverloaded].Load() + counts[model.OutcomeStorageFull].Load(),
 			Limited:  counts[model.OutcomeMuted].Load() + counts[model.OutcomeLimited].Load(),
+			Muted:    counts[model.OutcomeMuted].Load(),
 		})
 	}
 	return list
+}
+
+// GetOutcomeCounts returns the counts since the node started.
+func (m *Metrics) GetOutcomeCounts() model.OutcomeCounts {
+	readCounter := func(counter prometheus.Counter) float64 {
+		var sample dto.Metric
+		_ = counter.Write(&sample) // Never fails for a counter.
+		return sample.GetCounter().GetValue()
+	}
+	return model.OutcomeCounts{
+		SlowAnswers: readCounter(m.slowAnswers), Complete: readCounter(m.finished[model.StatusComplete][model.GapNone]),
+		Unverified: readCounter(m.finished[model.StatusIncomplete][model.GapNone]),
+	}
 }
 
 // Describe implements prometheus.Collector for the trigger counter.

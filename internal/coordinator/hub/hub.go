@@ -59,6 +59,7 @@ type Hub struct {
 	health       health.Monitor
 	timeoutScale health.TimeoutScale
 
+	lastTargets   map[string]wire.Target  // By the peer's name.
 	gatewayInputs map[uint64]gatewayInput // By Session.GatewayID.
 }
 
@@ -68,7 +69,7 @@ func New(handler Handler, dial wire.Dialer, clock *pacing.Clock, logger *slog.Lo
 		handler: handler, dial: dial, clock: clock, logger: logger, metrics: newMetrics(),
 		linksChanged: wait.NewSignal(), healthChanged: wait.NewSignal(),
 		hosts: map[model.HostKey]*Host{}, streams: map[*stream]bool{}, gateways: map[*stream]bool{},
-		dialers: map[wire.Coordinator]context.CancelFunc{}, links: map[wire.ChannelID]*link{},
+		dialers: map[wire.Coordinator]context.CancelFunc{}, links: map[wire.ChannelID]*link{}, lastTargets: map[string]wire.Target{},
 	}
 	hub.relay, hub.settingsReported = newRelay(hub), wait.NewSignal()
 	hub.ctx, hub.cancel = context.WithCancel(context.Background())

@@ -150,6 +150,7 @@ func (l *link) applyRouting(routing *wire.Routing) error {
 	}
 	peer := routing.Targets[0]
 	l.target = wire.Target{Name: routing.Sender, Channel: l.id, Slow: peer.Slow, ShedShare: peer.ShedShare, Leading: peer.Leading}
+	l.hub.lastTargets[routing.Sender] = l.target
 	l.recoveryAdvice = routing.RecoveryAdvice
 	l.peerTimeoutScale = routing.GetTimeoutScale()
 	l.hub.linksChanged.Notify()

@@ -128,22 +128,17 @@ func (h *Hub) SetSaturated(isSaturated bool) { h.isSaturated.Store(isSaturated) 
 func (h *Hub) HealthChanged() <-chan struct{} { return h.healthChanged }
 
 // IsNodeSlow reports whether the named coordinator, which may be this one, finds its network much slower than its peers'.
-func (h *Hub) IsNodeSlow(name string) bool { return h.findTarget(name).Slow }
+func (h *Hub) IsNodeSlow(name string) bool { return h.getLastTarget(name).Slow }
 
 // GetWorkShare returns the fraction of its usual work that the named coordinator, which may be this one, asks for.
-func (h *Hub) GetWorkShare(name string) float64 { return h.findTarget(name).GetWorkShare() }
+func (h *Hub) GetWorkShare(name string) float64 { return h.getLastTarget(name).GetWorkShare() }
 
-// findTarget returns what a coordinator has announced, which is nothing if this node has no link to it.
-func (h *Hub) findTarget(name string) *wire.Target {
+// getLastTarget returns what a coordinator has last announced. That outlasts its link, which a congested network often ends.
+func (h *Hub) getLastTarget(name string) *wire.Target {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	for _, l := range h.links {
-		if l.target.Name == name {
-			return new(l.target)
-		}
-	}
 	if h.routing != nil && h.routing.Sender == name {
 		return &wire.Target{Slow: h.health.IsSlow(), ShedShare: h.routing.Targets[0].ShedShare}
 	}
-	return &wire.Target{}
+	return new(h.lastTargets[name])
 }

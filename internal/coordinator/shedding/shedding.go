@@ -30,7 +30,9 @@ const (
 	// LoadedUtilization is the utilization from which a node could not take half as much work again.
 	LoadedUtilization = 0.6
 
-	// A node takes work back in steps of one shard of the default four, if its utilization should then be no higher than its peers'.
+	// A node takes work back in steps of one shard of the default four, if its utilization should then be within recoveryTolerance of
+	// its peers'. That is well below the ratio at which it sheds.
+	recoveryTolerance    = 1.2
 	recoveryStep         = 0.25
 	recoveryStepInterval = 10 * time.Second
 	// The first step waits for minHoldTime. That doubles whenever the node sheds within relapseWindow of a step.
@@ -125,8 +127,8 @@ func (c *Controller) reduceShare(own Sample, speed float64) {
 
 // hasSpareCapacity counts the work that cannot be shed, such as that of followers, as one step.
 func (c *Controller) hasSpareCapacity(own Sample, peers []Sample) bool {
-	expectedUtilization := own.Utilization * (c.GetShare() + 2*recoveryStep) / (c.GetShare() + recoveryStep)
-	return !own.IsBehind && expectedUtilization <= max(getMedian(peers, Sample.getUtilization), LoadedUtilization)
+	expectedUtilization := own.Utilization * (min(c.GetShare()+recoveryStep, 1) + recoveryStep) / (c.GetShare() + recoveryStep)
+	return !own.IsBehind && expectedUtilization <= max(recoveryTolerance*getMedian(peers, Sample.getUtilization), LoadedUtilization)
 }
 
 // CountKeptShards returns how many of its preferredCount shards a node with this share leads.

@@ -23,7 +23,7 @@ func AppendHeartbeat(dst []byte, status *model.HostStatus) []byte {
 		SpanHistory: encodeAge(status.SpanHistory), HasWrapped: status.Wrapped, HasSettingsError: status.HasSettingsError,
 		PinCount: status.PinCount, PinnedBytes: status.PinnedBytes, PinCapacityBytes: status.PinCapacityBytes, PinPressure: status.PinPressure,
 		MutedCount: drops.Muted, LimitedCount: drops.Limited, RateLimitedCount: drops.RateLimited, ExpiredCount: drops.Expired,
-		QueueFullCount: drops.QueueFull, RecentRule: toUTF8(drops.RecentRule), HeaviestServices: services,
+		QueueFullCount: drops.QueueFull, RecentRule: toUTF8(drops.RecentRule), HeaviestServices: services, WaitingPinCount: status.WaitingPinCount,
 	})
 }
 
@@ -39,7 +39,7 @@ func DecodeHeartbeat(body []byte, status *model.HostStatus) error {
 	*status = model.HostStatus{
 		SpanHistory: decodeAge(message.SpanHistory), Wrapped: message.HasWrapped, HasSettingsError: message.HasSettingsError,
 		PinCount: message.PinCount, PinnedBytes: message.PinnedBytes, PinCapacityBytes: message.PinCapacityBytes,
-		PinPressure: min(max(message.PinPressure, 0), 1),
+		PinPressure: min(max(message.PinPressure, 0), 1), WaitingPinCount: message.WaitingPinCount,
 		RuleDrops: model.RuleDrops{
 			Muted: message.MutedCount, Limited: message.LimitedCount, RateLimited: message.RateLimitedCount, Expired: message.ExpiredCount,
 			QueueFull: message.QueueFullCount, RecentRule: message.RecentRule,

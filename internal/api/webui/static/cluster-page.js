@@ -63,9 +63,20 @@ function formatRatio(items, predicate) {
   return `${formatCount(items.filter(predicate).length)} of ${formatCount(items.length)}`;
 }
 
+/** @param {ShardStatus[]} shards */
+function describeBacklog(shards) {
+  const count = shards.reduce((sum, shard) => sum + shard.deferred_count, 0);
+  return count > 0 ? `${formatCount(count)} traces, for about ${formatDuration(1000 * Math.max(...shards.map((shard) => shard.drain_s)))}` : 'none';
+}
+
+/** @param {TriggerCounts} counts */
+function getOfferedRate(counts) {
+  return counts.accepted_per_s + counts.refused_per_s + counts.limited_per_s;
+}
+
 /** @param {ClusterStatus} status */
 function createOverview({ health, problems, reported_by: reporter, cluster_version: version, coordinators, shards, hosts, triggers }) {
-  /** @param {'accepted_per_s' | 'refused_per_s'} field */
+  /** @param {'accepted_per_s' | 'refused_per_s' | 'limited_per_s'} field */
   const formatRate = (field) => `${formatCount(triggers.reduce((sum, counts) => sum + counts[field], 0))}/s`;
   const shortestHistory = Math.min(...hosts.map(getHistoryLimit));
   const noLimitText = hosts.every((host) => host.connected || isRetired(host)) ? 'no buffer is full' : 'no connected host has a full buffer';
@@ -80,6 +91,8 @@ function createOverview({ health, problems, reported_by: reporter, cluster_versi
       ['Shortest history', shortestHistory < NO_LIMIT ? formatDuration(1000 * shortestHistory) : noLimitText],
       ['Triggers accepted', formatRate('accepted_per_s')],
       ['Triggers refused', formatRate('refused_per_s')],
+      ['Triggers limited', formatRate('limited_per_s')],
+      ['Backlog', describeBacklog(shards)],
       ['Cluster version', version],
       [`As seen by ${reporter}`, createElement('time', {}, formatTimeOfDay(Date.now()))],
     ])),
@@ -135,7 +148,7 @@ export async function showClusterPage(container) {
     unresolvedRefresh ??= refreshUnresolved(status).finally(() => { unresolvedRefresh = null; });
     updateChildren(overview, createOverview(status));
     triggers.setRows(status.triggers.sort((a, b) =>
-      b.accepted_per_s + b.refused_per_s - a.accepted_per_s - a.refused_per_s || b.accepted + b.refused - a.accepted - a.refused),
+      getOfferedRate(b) - getOfferedRate(a) || b.accepted + b.refused - a.accepted - a.refused),
     { footnote: describeCountLimit(status.coordinators, Infinity) });
     hosts.setRows(sortHostsByRisk(status.hosts));
     services.setRows(listServiceUsages(status.hosts));

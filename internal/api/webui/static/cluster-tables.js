@@ -42,6 +42,8 @@ export function createTriggerTable() {
     },
     createNumberColumn('Accepted/s', (counts) => counts.accepted_per_s),
     createNumberColumn('Refused/s', (counts) => counts.refused_per_s, (rate) => (rate > 0 ? createBadge(formatCount(rate), 'error') : '0')),
+    createNumberColumn('Limited/s', (counts) => counts.limited_per_s,
+      (rate, counts) => [counts.muted_per_s > 0 && createElement('span.muted', {}, 'muted · '), formatCount(rate)]),
     createNumberColumn('Accepted', (counts) => counts.accepted),
     createNumberColumn('Refused', (counts) => counts.refused),
     createNumberColumn('Limited', (counts) => counts.limited),
@@ -73,6 +75,11 @@ function listRuleDrops(host) {
   return Object.entries(host.rule_drops).flatMap(([reason, count]) => (typeof count === 'number' && count > 0 ? [[reason, count]] : []));
 }
 
+/** The last heartbeat of a silent host says what is lost unless it returns. @param {AgentStatus} host */
+function hasKnownPins(host) {
+  return host.connected || (host.pin_count > 0 && (!host.left || host.expired));
+}
+
 /** @returns {TableCard<AgentStatus>} */
 export function createHostTable() {
   /** @type {Column<AgentStatus>[]} */
@@ -83,7 +90,8 @@ export function createHostTable() {
       (seconds, host) => [!host.wrapped && createElement('span.muted', {}, 'not full · '), formatDuration(1000 * seconds)]),
     createNumberColumn('Last heard', (host) => host.last_heard_at !== undefined && Date.parse(host.last_heard_at), formatTimeOfDay),
     { title: 'Services', isFreeText: true, getSortKey: (host) => host.services[0] ?? '', render: (host) => formatList(host.services, 3) },
-    createNumberColumn('Pins', (host) => host.connected && host.pin_count),
+    createNumberColumn('Pins', (host) => hasKnownPins(host) && host.pin_count),
+    createNumberColumn('Deferred pins', (host) => hasKnownPins(host) && host.waiting_pin_count),
     createNumberColumn('Pinned', (host) => host.connected && host.pinned_bytes, (bytes) => `${formatCount(bytes / 1e6)} MB`),
     createNumberColumn('Pin pressure', (host) => host.connected && host.pin_pressure, createMeter),
     createNumberColumn('Rule drops', (host) => listRuleDrops(host).reduce((sum, [, count]) => sum + count, 0),
@@ -139,7 +147,8 @@ export function createCoordinatorTable() {
 /** @param {CoordinatorStatus} node */
 function describeCoordinator(node) {
   if (!node.reachable) return createBadge('unreachable', 'error');
-  return node.ready ? createBadge('ready', 'ok') : [createBadge('not ready', 'warning'), node.reason];
+  if (!node.ready) return [createBadge('not ready', 'warning'), node.reason];
+  return node.shed_share > 0 ? [createBadge('slow', 'warning'), `sheds ${Math.round(100 * node.shed_share)}% of its work`] : createBadge('ready', 'ok');
 }
 
 /** @typedef {ShardStatus & {state: string, severity: Severity}} ShardRow */
@@ -155,6 +164,7 @@ export function createShardTable() {
     createNumberColumn('Term', (shard) => shard.leader !== '' && shard.term),
     createNumberColumn('Pending', (shard) => shard.leader !== '' && shard.pending_count),
     createNumberColumn('Deferred', (shard) => shard.leader !== '' && shard.deferred_count),
+    createNumberColumn('Time to drain', (shard) => shard.deferred_count > 0 && shard.drain_s, (seconds) => formatDuration(1000 * seconds)),
     createNumberColumn('Load', (shard) => shard.leader !== '' && shard.load, createMeter),
   ];
   return new TableCard({ title: 'Shards', columns, pageSize: 10, emptyText: 'The cluster is not initialized.', getFilterText: (shard) => `${shard.shard} ${shard.replicas}` });

@@ -23,7 +23,9 @@ const (
 	// shows that its fault persists.
 	slowDelay     = 50 * time.Millisecond
 	residualDelay = 15 * time.Millisecond
-	slowRatio     = 4
+	// saturatedDelay replaces both on a node that lacks processor time, whose kernel or overlay network then delays packets too.
+	saturatedDelay = 250 * time.Millisecond
+	slowRatio      = 4
 	// confirmationCount intervals let the peers report an overload that began on all nodes at once.
 	confirmationCount = 4
 	// A node is slow once the delays of consecutive intervals sum to delaySumTicks ticks of its clock, because the cost of
@@ -126,8 +128,11 @@ func (m *Monitor) Update(paths []*Path, isSaturated bool, tick time.Duration) {
 	if threshold = max(threshold, slowRatio*peerDelays[(len(paths)-1)/2]); !m.isSlow {
 		threshold = max(threshold, peerDelays[len(paths)-maxSlowCount])
 	}
+	if isSaturated {
+		threshold = max(threshold, saturatedDelay)
+	}
 	externalDelay := getLowerMedian(paths, (*Path).GetExternalDelay)
-	if m.suspectCount, m.delaySum = m.suspectCount+1, m.delaySum+externalDelay; isSaturated || externalDelay < threshold {
+	if m.suspectCount, m.delaySum = m.suspectCount+1, m.delaySum+externalDelay; externalDelay < threshold {
 		m.suspectCount, m.delaySum = 0, 0
 	} else if m.suspectCount >= confirmationCount && (m.isSlow || m.delaySum >= min(delaySumTicks*tick, maxDelaySum)) {
 		m.healthyTime, m.lastDelayTime = 0, time.Duration(m.suspectCount)*Interval

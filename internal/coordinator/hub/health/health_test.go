@@ -91,6 +91,12 @@ func TestSaturatedNodeIsNotSlow(t *testing.T) {
 	require.Empty(t, c.advanceTime(time.Minute))
 }
 
+func TestSaturatedNodeWithACongestedNetworkIsSlow(t *testing.T) {
+	c := newTestCluster(3)
+	c.extraDelays[0], c.isSaturated = 400*time.Millisecond, true
+	require.Equal(t, []int{0}, c.advanceTime(time.Second))
+}
+
 func TestShedWorkMakesNoSecondNodeOfThreeSlow(t *testing.T) {
 	c := newTestCluster(3)
 	for round := range 12 {

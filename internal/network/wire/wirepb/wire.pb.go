@@ -571,6 +571,7 @@ type Heartbeat struct {
 	QueueFullCount   uint64          `protobuf:"varint,12,opt,name=queue_full_count,json=queueFullCount,proto3" json:"queue_full_count,omitempty"`
 	RecentRule       string          `protobuf:"bytes,13,opt,name=recent_rule,json=recentRule,proto3" json:"recent_rule,omitempty"`
 	HeaviestServices []*ServiceUsage `protobuf:"bytes,20,rep,name=heaviest_services,json=heaviestServices,proto3" json:"heaviest_services,omitempty"`
+	WaitingPinCount  uint64          `protobuf:"varint,14,opt,name=waiting_pin_count,json=waitingPinCount,proto3" json:"waiting_pin_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -701,6 +702,13 @@ func (x *Heartbeat) GetHeaviestServices() []*ServiceUsage {
 		return x.HeaviestServices
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetWaitingPinCount() uint64 {
+	if x != nil {
+		return x.WaitingPinCount
+	}
+	return 0
 }
 
 type ServiceUsage struct {
@@ -1718,7 +1726,7 @@ const file_internal_network_wire_wirepb_wire_proto_rawDesc = "" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xbb\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe7\x04\n" +
 	"\tHeartbeat\x12!\n" +
 	"\fspan_history\x18\x01 \x01(\x04R\vspanHistory\x12\x1f\n" +
 	"\vhas_wrapped\x18\x02 \x01(\bR\n" +
@@ -1737,7 +1745,8 @@ const file_internal_network_wire_wirepb_wire_proto_rawDesc = "" +
 	"\x10queue_full_count\x18\f \x01(\x04R\x0equeueFullCount\x12\x1f\n" +
 	"\vrecent_rule\x18\r \x01(\tR\n" +
 	"recentRule\x12G\n" +
-	"\x11heaviest_services\x18\x14 \x03(\v2\x1a.retrace.wire.ServiceUsageR\x10heaviestServices\"\x94\x01\n" +
+	"\x11heaviest_services\x18\x14 \x03(\v2\x1a.retrace.wire.ServiceUsageR\x10heaviestServices\x12*\n" +
+	"\x11waiting_pin_count\x18\x0e \x01(\x04R\x0fwaitingPinCount\"\x94\x01\n" +
 	"\fServiceUsage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
