@@ -27,6 +27,7 @@ type workShare struct {
 func (n *Node) followShare(ctx context.Context) {
 	var controller shedding.Controller
 	var meter utilizationMeter
+	var slowAnswerCount float64
 	meter.measureUtilization()
 	for sampledAt := time.Now(); wait.SleepAligned(ctx, shedding.Interval); {
 		topology := n.cluster.GetTopology()
@@ -38,7 +39,10 @@ func (n *Node) followShare(ctx context.Context) {
 			sample.LedCount++
 			sample.IsBehind = sample.IsBehind || leader.GetLoad() >= 1 || leader.GetDrainTime() > 0
 		}
-		sample.ShardRate = float64(n.collectedCount.Swap(0)) / time.Since(sampledAt).Seconds() / float64(max(sample.LedCount, 1))
+		collectedCount, previousSlowCount := float64(n.collectedCount.Swap(0)), slowAnswerCount
+		slowAnswerCount = n.metrics.GetOutcomeCounts().SlowAnswers
+		sample.IsBehind = sample.IsBehind || slowAnswerCount-previousSlowCount > maxSlowAnswerShare*collectedCount
+		sample.ShardRate = collectedCount / time.Since(sampledAt).Seconds() / float64(max(sample.LedCount, 1))
 		sampledAt = time.Now()
 		previous := controller.GetShare()
 		n.work.Store(&workShare{sample, previous})

@@ -20,6 +20,8 @@ const (
 	slowSpeed = 2.0 / 3
 	// confirmationCount intervals outlast a stall that does not move leadership by itself.
 	confirmationCount = 4
+	// minComparedRate is the node's rate of traces from which chance moves a sample by only a tenth.
+	minComparedRate = 100
 	// settlingTime after a change of the share lets the work move, and the new leaders catch up.
 	settlingTime = 3 * time.Second
 	// maxReducedShare makes a node that leads more shards than usual give up those of other nodes.
@@ -49,7 +51,7 @@ type Sample struct {
 	LedCount, PreferredCount int
 	// Utilization is the busy share of the node's processors.
 	Utilization float64
-	// IsBehind says that the node's shards defer or refuse triggers, or have a backlog.
+	// IsBehind says that the node's shards defer or refuse triggers, answer them slowly, or have a backlog.
 	IsBehind bool
 }
 
@@ -98,7 +100,7 @@ func (c *Controller) Update(own Sample, peers []Sample) {
 // getSpeed returns the fraction of its present work that the node could do at the pace and the utilization of the median peer.
 func getSpeed(own Sample, peers []Sample) float64 {
 	peerRate := getMedian(peers, func(peer Sample) float64 { return peer.ShardRate })
-	if !own.IsBehind || own.LedCount == 0 || peerRate == 0 {
+	if !own.IsBehind || peerRate*float64(own.LedCount) < minComparedRate {
 		return 1
 	}
 	speed := own.ShardRate / peerRate

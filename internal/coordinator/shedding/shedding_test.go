@@ -65,6 +65,14 @@ func TestNodeKeepsItsWork(t *testing.T) {
 	}
 }
 
+func TestFewTriggersProveNothing(t *testing.T) {
+	var controller Controller
+	for range 100 {
+		controller.Update(Sample{IsBehind: true, LedCount: testShardCount}, []Sample{{ShardRate: 2, LedCount: testShardCount}})
+	}
+	require.Equal(t, 1.0, controller.GetShare())
+}
+
 func TestSlowNodeShedsWhileAllAreOverloaded(t *testing.T) {
 	require.InDelta(t, 1.0/3, newTestNode(3).advanceTime(confirmationCount*Interval, 1.0/3), 0.05)
 }
