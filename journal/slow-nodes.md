@@ -1,4 +1,4 @@
-# A coordinator with a slow network
+# A slow coordinator
 
 ## Problem
 
@@ -56,6 +56,54 @@ Of 107,468 triggers, 2,726, 1,737 and 2,744 were refused as `overloaded`, and 71
 
 **Wrong threshold.** It was 15 ms at first. With 6 coordinators and 560 agents on real machines, each run then moved shards for a delay of
 17 to 35 ms that had refused nothing. The lower value now only tells whether the fault of a slow node persists.
+
+## Shares, for a node that is short of CPU or disk
+
+The verdict above is all or nothing, and by design ignores a node's own overload. So a coordinator on a slower machine kept its four shards and
+its agents. In one fleet run it caused 89% of the refusals.
+
+| Option | Verdict |
+|---|---|
+| The metadata leader assigns weights | Not built. It needs a quorum and a commit during the incident, and the slow node may be that leader. |
+| Balance utilization | Not built alone. While a backlog drains every node is saturated, and a slow disk shows no utilization. |
+| Each node estimates its capacity as work per CPU second | Not built. Follower work does not shrink with the share, so each step lowers the estimate and the node ends with nothing. |
+| **A node that is behind compares its rate per shard with its peers'** | Built, as package `shedding`. Hashing offers all shards the same rate, so no unit of capacity is needed. |
+
+The share applies to all three kinds of work. The node leads that many of its preferred shards. Its routing carries the share, and each agent compares it with
+a random threshold of its connection. Each leader uses it as an upper bound of the node's share of fragments ([store-slow-node.md](store-slow-node.md)).
+
+The runs below have six coordinators, 24 shards and 12 or 24 agents on 3 cores, one run each. For CPU, one coordinator shares a core with a busy loop of higher priority.
+For the link, its traffic passes a relay between two TUN devices with a drop-tail queue of 100 ms, because the kernel had no `netem`.
+
+**Wrong first version: behind meant deferring.** With 3 to 6% of a core, the node still collected its whole rate, in larger batches. It deferred nothing,
+but as a gateway it raised pin p99 of all shards from 0.2 s to between 0.8 and 1.4 s. Slow answers and the wait for a processor now also count as being behind.
+
+**Wrong second version: utilization ends at 1.** With peers 70% busy, the speed of that node was 0.7, so it still shed nothing. A node that waits
+for a processor now counts as 1.25. A comparison of the waits themselves was rejected: near capacity one node tips first, and would tip the next.
+
+| One node with about a tenth of a shared core, 1,000 traces/s | Pin p50; p99 | Answer p50; p99 | Answers with `stored: false` |
+|---|---|---|---|
+| Before | 202; 1,620 ms | 659; 4,065 ms | 1,544 |
+| It sheds to 0.37 after 7 s, and stays there | 136; 1,153 ms | 334; 2,618 ms | 444 |
+
+Both runs refused 30 triggers. At this rate a follower's fixed work is most of the node's load, and that is not shed.
+
+### The slow link again
+
+| 20 Mbit/s, 2% loss and 20 ms at 2,600 traces/s | Verdict after | Refused | Pin p99 | Stored p99 |
+|---|---|---|---|---|
+| Before | 0.9 s | 52 | 1,274 ms | 7,261 ms |
+| With shares, and utilization measured on the allowed processors | 3.3 s | 35 | 2,144 ms | 6,703 ms |
+| And a saturated node is slow from 250 ms | 1.1 s | 0 | 1,064 ms | 3,072 ms |
+
+Three further faults showed. A loaded peer refused every shard of the slow node, and in a storm all peers are loaded; it now compares rates. A read asked a random
+replica, so checking 78,000 traces through the cluster had not ended after 80 s while the link stayed slow. And the peers forgot the verdict whenever congestion ended a link.
+
+In a collapse of nine real coordinators, leadership also returned to a node with 50% steal 2 s after each election that it had lost, and each change repeated the feed.
+A node that loses leadership in two episodes now gets none back for 10 to 160 s. Steal counts as utilization. Neither was measured alone.
+
+What still stands in the way: the transfer itself crosses the congested link, so the slow node's shards pause for about 3 s. The node also stays a follower, so its link
+stays full of packs, and a shard whose second follower fails commits at that link's pace. Moving replicas would end both, and would copy the shard.
 
 ## The latency peak once a minute
 

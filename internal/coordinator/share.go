@@ -15,6 +15,11 @@ const (
 	nodeSamplePath = "/node/v1/sample"
 	// comparedPeerCount bounds the requests of a node that is behind. Their median withstands three other slow nodes.
 	comparedPeerCount = 8
+	// starvedDelay in one interval is a mean wait of 20 ms for a processor, twice Go's time slice. It reveals a quota, a neighbour or a
+	// pause, which no utilization shows, and delays the feed for all agents of the node.
+	starvedDelay = 200 * time.Millisecond
+	// Larger batches let such a node keep its rate at first. starvedUtilization makes it shed unless its peers are over 83% busy.
+	starvedUtilization = 1.25
 )
 
 // workShare is the node's last measurement of itself, and the share of its usual work that it takes.
@@ -42,6 +47,9 @@ func (n *Node) followShare(ctx context.Context) {
 		collectedCount, previousSlowCount := float64(n.collectedCount.Swap(0)), slowAnswerCount
 		slowAnswerCount = n.metrics.GetOutcomeCounts().SlowAnswers
 		sample.IsBehind = sample.IsBehind || slowAnswerCount-previousSlowCount > maxSlowAnswerShare*collectedCount
+		if n.hub.TakeSchedulingDelay() >= starvedDelay {
+			sample.IsBehind, sample.Utilization = true, starvedUtilization
+		}
 		sample.ShardRate = collectedCount / time.Since(sampledAt).Seconds() / float64(max(sample.LedCount, 1))
 		sampledAt = time.Now()
 		previous := controller.GetShare()

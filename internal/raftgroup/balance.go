@@ -89,7 +89,7 @@ func (v *leaderView) prefersPeer(peerRank, ownRank int, peer *report) bool {
 	case v.isShed || ownRank == len(v.placement.Peers):
 		return true
 	case peerRank < ownRank:
-		return peer.WriteLatency < max(slowWriteLatency, 2*v.writeLatency)
+		return !peer.IsUnstable && peer.WriteLatency < max(slowWriteLatency, 2*v.writeLatency)
 	default:
 		return 4*peer.WriteLatency < v.writeLatency
 	}

@@ -62,6 +62,7 @@ type Host struct {
 	metrics       *metrics
 	condition     atomic.Pointer[Condition]
 	electionScale atomic.Uint64
+	losses        lossHistory
 	groups        sync.Map    // GroupKey to *Group.
 	replicas      sync.Map    // Raft ID to *replica. IDs are random, so a message needs no group or cluster ID.
 	needsTick     wait.Signal // A replica may need every tick on time.

@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"context"
 	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -92,6 +93,9 @@ func (r *replica) updateLeadershipLocked() {
 	}
 	if electedTerm == r.electedTerm {
 		return
+	}
+	if r.leading {
+		r.host.losses.recordLoss(time.Now())
 	}
 	r.electedTerm, r.leading, r.resignTick = electedTerm, false, 0
 	r.commits.proposed = nil

@@ -37,6 +37,8 @@ type report struct {
 	// Healthy says that the replica is ready, holds all data, and has a disk that has not stalled recently.
 	Healthy      bool          `json:"healthy"`
 	WriteLatency time.Duration `json:"write_latency_ns"`
+	// IsUnstable says that the node has repeatedly lost leadership, so that none should return to it yet.
+	IsUnstable bool `json:"unstable,omitempty"`
 	Condition
 	PartnerID     uint64  `json:"partner_id,string"`
 	Witness       witness `json:"witness"`
@@ -83,7 +85,8 @@ func (r *replica) buildReport() (*report, error) {
 	return &report{
 		ID: r.id, Name: r.host.options.NodeName, LogState: r.logState, Term: r.term, Last: r.last, Config: *r.config,
 		Healthy: r.getUnreadyReasonLocked() == "" && !r.isDiskDegradedLocked(), WriteLatency: r.disk.writeLatency,
-		Condition: *r.host.condition.Load(), PartnerID: r.pairing.partner.ID, Witness: r.pairing.getWitness(),
+		IsUnstable: r.host.losses.isUnstable(time.Now()),
+		Condition:  *r.host.condition.Load(), PartnerID: r.pairing.partner.ID, Witness: r.pairing.getWitness(),
 	}, nil
 }
 

@@ -56,18 +56,14 @@ func runWithCluster(t *testing.T, coordinatorCount int, test func(*testing.T, *c
 			isKilled: map[string]bool{},
 		}
 		t.Cleanup(c.handlers.Wait)
-		var members []wire.Coordinator
 		for index := range coordinatorCount {
 			name, node := fmt.Sprint("coordinator-", index), &coordinator{messageCounts: map[messageKey]int{}}
 			node.Hub = hub.New(node, c.newDialer(name), nil, slog.New(slog.DiscardHandler))
 			t.Cleanup(node.Close)
-			c.names, c.coordinators[name], members = append(c.names, name), node, append(members, wire.Coordinator{Name: name, Address: name})
+			c.names, c.coordinators[name] = append(c.names, name), node
 		}
-		for shard, name := range c.names {
-			c.coordinators[name].SetRouting(&wire.Routing{
-				ClusterID: "cluster", ShardCount: coordinatorCount, Sender: name, Coordinators: members,
-				Targets: []wire.Target{{Name: name, Leading: []wire.Leadership{{Shard: shard, Term: 1}}}},
-			})
+		for _, name := range c.names {
+			c.setRouting(name, 0)
 		}
 		time.Sleep(time.Second)
 		test(t, c)
@@ -103,6 +99,18 @@ func (c *cluster) killCoordinator(name string) {
 	c.isKilled[name] = true
 	c.mutex.Unlock()
 	c.coordinators[name].Close()
+}
+
+// setRouting makes a coordinator lead the shard with its index.
+func (c *cluster) setRouting(name string, shedShare float32) {
+	routing := &wire.Routing{
+		ClusterID: "cluster", ShardCount: len(c.names), Sender: name,
+		Targets: []wire.Target{{Name: name, ShedShare: shedShare, Leading: []wire.Leadership{{Shard: slices.Index(c.names, name), Term: 1}}}},
+	}
+	for _, member := range c.names {
+		routing.Coordinators = append(routing.Coordinators, wire.Coordinator{Name: member, Address: member})
+	}
+	c.coordinators[name].SetRouting(routing)
 }
 
 // listCoordinatorsExcept returns the names of the other coordinators.

@@ -73,3 +73,16 @@ func TestSessionsOutlastAStallOfACongestedNetwork(t *testing.T) {
 		require.True(t, slices.Equal(expected, listSessions()), "a session was replaced")
 	})
 }
+
+// The exchange precedes any verdict on the network, and would exceed answerTime through that gateway.
+func TestSessionsLeaveAGatewayThatShedsItsWork(t *testing.T) {
+	runForEachCoordinator(t, func(t *testing.T, c *cluster, target string) {
+		c.setRouting(target, 1)
+		time.Sleep(time.Second)
+		for observer, node := range c.coordinators {
+			require.Zero(t, node.GetWorkShare(target), "as %s sees it", observer)
+		}
+		c.addLatency(target, answerTime/3)
+		c.requireExchange(host, c.listCoordinatorsExcept(target)...)
+	})
+}

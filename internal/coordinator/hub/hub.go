@@ -38,6 +38,7 @@ type Hub struct {
 	feedBytes        atomic.Uint64
 	lastStreamID     atomic.Uint64
 	linksChanged     wait.Signal
+	schedulingDelay  atomic.Int64 // The sum of the samples.
 	networkDelay     atomic.Int64
 	healthChanged    wait.Signal
 	settingsReported wait.Signal

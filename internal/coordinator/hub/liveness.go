@@ -27,6 +27,7 @@ func (h *Hub) monitorLinks() {
 			return
 		}
 		schedulingDelay := measureSchedulingDelay(dueAt)
+		h.schedulingDelay.Add(int64(schedulingDelay))
 		h.mutex.Lock()
 		for _, l := range h.links {
 			l.checkSilenceLocked()

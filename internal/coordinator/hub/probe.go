@@ -121,6 +121,9 @@ func (h *Hub) GetNetworkDelay() time.Duration { return time.Duration(h.networkDe
 // are silent, or have shed their work.
 func (h *Hub) GetWorstDelay() time.Duration { return time.Duration(h.worstDelay.Load()) }
 
+// TakeSchedulingDelay returns the sum, since the last call, of the waits for a processor of a goroutine that runs once per health.Interval.
+func (h *Hub) TakeSchedulingDelay() time.Duration { return time.Duration(h.schedulingDelay.Swap(0)) }
+
 // SetSaturated says whether the node is so short of processor time that its round trips say nothing about its network.
 func (h *Hub) SetSaturated(isSaturated bool) { h.isSaturated.Store(isSaturated) }
 

@@ -190,8 +190,12 @@ func (c *Cluster) SetTimeoutScales(election, stream int) {
 	c.raftHost.SetTimeoutScales(election, stream)
 }
 
-// SetCondition is raftgroup.Host.SetCondition, with the groups of shedShards as condition.ShedGroups.
+// SetCondition is raftgroup.Host.SetCondition, with the groups of shedShards as condition.ShedGroups. A node that sheds a shard
+// also sheds the metadata group.
 func (c *Cluster) SetCondition(shedShards []int, condition raftgroup.Condition) {
+	if len(shedShards) > 0 {
+		condition.ShedGroups = []string{formatGroupName(metadataGroup)}
+	}
 	for _, shard := range shedShards {
 		condition.ShedGroups = append(condition.ShedGroups, formatGroupName(shard))
 	}

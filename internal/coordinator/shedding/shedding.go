@@ -51,7 +51,7 @@ type Sample struct {
 	LedCount, PreferredCount int
 	// Utilization is the busy share of the node's processors.
 	Utilization float64
-	// IsBehind says that the node's shards defer or refuse triggers, answer them slowly, or have a backlog.
+	// IsBehind says that the node's shards defer or refuse triggers, answer them slowly or have a backlog, or that it waits for a processor.
 	IsBehind bool
 }
 

@@ -91,6 +91,15 @@ func TestShareOfASlowNodeSettlesInProportionToItsRate(t *testing.T) {
 	}
 }
 
+func TestNodeGetsNoMoreThanTheShareThatItAsksFor(t *testing.T) {
+	for _, expected := range []float64{0, 0.3} {
+		c := newTestCluster(9)
+		c.shares.getLimit = func(name string) float64 { return map[bool]float64{true: expected, false: 1}[name == "node-1"] }
+		require.InDelta(t, expected, simulateStorm(c, time.Minute, func(time.Duration, float64) float64 { return 1 })[1], 0.05)
+		require.Equal(t, expected == 0, slices.Contains(c.listUnresponsive(time.Now()), "node-1"))
+	}
+}
+
 func TestNodeGetsItsFullShareBackAfterItRecovers(t *testing.T) {
 	shares := simulateStorm(newTestCluster(9), 3*time.Minute, func(elapsed time.Duration, _ float64) float64 {
 		if elapsed < time.Minute {
