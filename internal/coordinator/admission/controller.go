@@ -195,7 +195,7 @@ func (c *Controller) RecordStored(now time.Duration, traceCount int, byteCount i
 // SetBacklog replaces the backlog with a measurement.
 func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 	backlog.LeaderCount = max(backlog.LeaderCount, 1)
-	if now > c.updatedAt {
+	if c.backlog = backlog; now > c.updatedAt {
 		c.congestion.addDelay(max(backlog.NetworkDelay, backlog.StoreDelay/storeDelayDivisor), now-c.updatedAt, c.getCreditLoad())
 	}
 	backlog.HostLag = c.congestion.excuseLag(backlog.HostLag)
