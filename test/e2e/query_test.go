@@ -132,3 +132,30 @@ func TestIndexHasTheValuesOfEveryRevision(t *testing.T) {
 		findOnlyTrace(t, coordinator, client.Query{TraceQL: text}, id)
 	}
 }
+
+func TestAnotherReplicaIndexesWhileTheFirstIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Shards: 1})
+	status, err := cluster.Coordinators[0].Client.GetStatus(t.Context())
+	require.NoError(t, err)
+	builderIndex := slices.IndexFunc(cluster.Coordinators, func(node *localcluster.Node) bool { return node.Name == status.Shards[0].Replicas[0] })
+	builder, reader := cluster.Coordinators[builderIndex], cluster.Coordinators[(builderIndex+2)%len(cluster.Coordinators)]
+	var paymentCount int
+	requireIndexed := func() {
+		for range 5 {
+			submitTrace(t, cluster, buildPayment(paymentCount, 1, 0))
+			paymentCount++
+		}
+		text := fmt.Sprintf(`{ .customer.id = "customer-0" || .customer.id = "customer-%d" } | count_over_time()`, paymentCount-1)
+		testutil.WaitUntil(t, text+" reads only its traces", func() bool {
+			metrics, err := reader.Client.GetMetrics(t.Context(), client.SpanQuery{TraceQL: text, ReadTime: 50 * time.Second}, 0)
+			require.NoError(t, err)
+			return metrics.Sample.TracesRead == 2 && len(metrics.Series) == 1 && metrics.Series[0].Total.Value == 2
+		})
+	}
+	requireIndexed()
+	builder.Kill()
+	requireIndexed()
+	restartNodes(t, retraceBinary, builder)
+	requireIndexed()
+}

@@ -73,6 +73,10 @@ func TestWeightsOfStoredTracesSumToTheMatchesOfALimitedRule(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, metrics.Series, 1)
 	require.EqualValues(t, matchCount, metrics.Series[0].Total.Value)
+	overview, err := coordinator.GetOverview(t.Context(), client.SpanQuery{ReadTime: 10 * time.Second}, 0)
+	require.NoError(t, err)
+	require.True(t, overview.Sample.IsWeighted)
+	require.EqualValues(t, matchCount, overview.Triggers[0].Count)
 }
 
 func TestRetainedClusterRulesSurviveATakeover(t *testing.T) {
