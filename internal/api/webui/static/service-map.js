@@ -4,38 +4,41 @@ import { createElement, createSVGElement } from './dom.js';
 import { formatCount, formatShare } from './format.js';
 import { formatServiceCondition } from './incident-state.js';
 
-/** A larger graph cannot be read. The services nearest to the failures are kept, and each of them keeps its main callers. */
-const MAX_SERVICE_COUNT = 20;
-const MAX_CALLER_COUNT = 3;
+/** A larger graph cannot be read. */
+const [MAX_SERVICE_COUNT, MAX_CALL_COUNT, MAX_CALLER_COUNT, MAX_COLUMN_COUNT] = [20, 30, 6, 7];
+const FULL_COLOR_ERROR_SHARE = 0.25;
 const MAX_NAME_LENGTH = 21;
 const [NODE_WIDTH, NODE_HEIGHT, COLUMN_WIDTH, ROW_HEIGHT] = [168, 42, 268, 56];
 
 /** @typedef {import('./incident-state.js').IncidentView} IncidentView */
 
-/** Returns the services and calls to show, the most relevant first. @param {Overview} overview */
-function selectGraph({ calls, failing_services: failing }) {
-  const sorted = calls.toSorted((a, b) => b.error_count - a.error_count || b.count - a.count);
-  const allNames = new Set([...failing.slice(0, MAX_SERVICE_COUNT / 4).map(({ name = '' }) => name), ...sorted.flatMap(({ parent, child }) => [child, parent])]);
-  const names = [...allNames].slice(0, MAX_SERVICE_COUNT);
-  const callsByChild = Map.groupBy(sorted.filter(({ parent, child }) => names.includes(parent) && names.includes(child)), ({ child }) => child);
-  return { names, serviceCount: allNames.size, calls: [...callsByChild.values()].flatMap((group) => group.slice(0, MAX_CALLER_COUNT)) };
+/** Returns the column of each service, to the right of all its callers, or null if there are too many, as with a cycle. @param {Call[]} calls */
+function assignColumns(calls) {
+  const columnByName = new Map(calls.flatMap(({ parent, child }) => [[parent, 0], [child, 0]]));
+  for (let round = 0; round < MAX_COLUMN_COUNT; round++) {
+    const previous = new Map(columnByName);
+    for (const { parent, child } of calls) columnByName.set(child, Math.max(columnByName.get(child) ?? 0, (previous.get(parent) ?? 0) + 1));
+    if ([...previous].every(([name, column]) => columnByName.get(name) === column)) return columnByName;
+  }
+  return null;
 }
 
-/** Returns the services of each column, by their distance from one that nobody calls. A cycle starts at its first name. @param {string[]} names @param {Call[]} calls */
-function arrangeColumns(names, calls) {
-  /** @type {string[][]} */
-  const columns = [];
-  const remaining = new Set(names);
-  while (remaining.size > 0) {
-    const roots = [...remaining].filter((name) => !calls.some(({ child }) => child === name));
-    let column = roots.length > 0 ? roots : [...remaining].slice(0, 1);
-    for (let index = 0; column.length > 0; index++) {
-      (columns[index] ??= []).push(...column);
-      for (const name of column) remaining.delete(name);
-      column = [...new Set(column.flatMap((name) => calls.filter(({ parent, child }) => parent === name && remaining.has(child)).map(({ child }) => child)))];
+/** Takes the calls with the most errors first, and leaves out each that would exceed a limit. @param {Call[]} allCalls */
+function selectGraph(allCalls) {
+  /** @type {Call[]} */
+  const calls = [];
+  /** @type {Map<string, number>} */
+  let columnByName = new Map();
+  for (const call of allCalls.toSorted((a, b) => b.error_count - a.error_count || b.count - a.count)) {
+    if (calls.length === MAX_CALL_COUNT) break;
+    const extended = calls.filter(({ child }) => child === call.child).length < MAX_CALLER_COUNT && assignColumns([...calls, call]);
+    if (extended && extended.size <= MAX_SERVICE_COUNT) {
+      calls.push(call);
+      columnByName = extended;
     }
   }
-  return columns;
+  const namesByColumn = Map.groupBy(columnByName.keys(), (name) => columnByName.get(name));
+  return { calls, columns: Array.from({ length: namesByColumn.size }, (_, index) => namesByColumn.get(index) ?? []) };
 }
 
 /** @param {IncidentView} view @param {Call} call @param {Map<string, number[]>} positions @param {number} maxCount */
@@ -45,8 +48,8 @@ function createEdge(view, { parent, child, count, error_count: errorCount }, pos
   const bend = (COLUMN_WIDTH - NODE_WIDTH) / 2;
   const path = `M${startX},${startY} C${startX + bend},${startY} ${childX - bend},${endY} ${childX - 5},${endY}`;
   const query = `{ ${formatServiceCondition(parent)} } > { ${formatServiceCondition(child)}${errorCount > 0 ? ' && status = error' : ''} }`;
-  const classNames = ['edge', errorCount > 0 && 'failed', childX <= parentX && 'backward'].filter(Boolean);
-  return createSVGElement('a', { href: view.getSearchURL({}, query), class: classNames.join(' ') },
+  const opacity = errorCount > 0 ? 0.3 + 0.7 * Math.min(1, errorCount / count / FULL_COLOR_ERROR_SHARE) : 1;
+  return createSVGElement('a', { href: view.getSearchURL({}, query), class: errorCount > 0 ? 'edge failed' : 'edge', opacity },
     createSVGElement('title', {}, `${parent} calls ${child}: ${formatCount(count)} calls, ${formatCount(errorCount)} failed`),
     createSVGElement('path', { d: path, class: 'hit-area' }),
     createSVGElement('path', { d: path, 'stroke-width': 1 + (3 * count) / maxCount }),
@@ -71,20 +74,19 @@ function createNode(view, { calls, total, failing_services: failing }, name, [x,
 
 /** @param {IncidentView} view @param {Overview} overview */
 export function createServiceMap(view, overview) {
-  const { names, serviceCount, calls } = selectGraph(overview);
-  if (names.length === 0) return createElement('p.empty', {}, 'No service calls another in these traces.');
-  const columns = arrangeColumns(names, calls);
+  const { calls, columns } = selectGraph(overview.calls);
+  if (calls.length === 0) return createElement('p.empty', {}, 'No service calls another in these traces.');
   const rowCount = Math.max(...columns.map((column) => column.length));
   const positions = new Map(columns.flatMap((column, index) =>
     column.map((name, row) => [name, [20 + index * COLUMN_WIDTH, 14 + (row + (rowCount - column.length) / 2) * ROW_HEIGHT]])));
   const [width, height] = [(columns.length - 1) * COLUMN_WIDTH + NODE_WIDTH + 40, rowCount * ROW_HEIGHT + 14];
   const maxCount = Math.max(...calls.map(({ count }) => count));
   const notes = [
-    calls.length < overview.calls.length && `It shows ${formatCount(names.length)} of ${formatCount(serviceCount)} services and ${formatCount(calls.length)} of ${formatCount(overview.calls.length)} pairs, those with the most failed calls first.`,
+    calls.length < overview.calls.length && `It shows ${calls.length} of ${formatCount(overview.calls.length)} pairs of services: those with the most failed calls, without cycles.`,
     overview.calls_partial && 'The counts are estimates, and rare calls may be absent.',
   ].filter(Boolean);
   return [
-    createElement('div.service-map', {}, createSVGElement('svg', { viewBox: `0 0 ${width} ${height}`, width, height },
+    createElement('div.service-map', {}, createSVGElement('svg', { viewBox: `0 0 ${width} ${height}`, width },
       calls.toSorted((a, b) => a.error_count - b.error_count).map((call) => createEdge(view, call, positions, maxCount)),
       [...positions].map(([name, position]) => createNode(view, overview, name, position)))),
     notes.length > 0 && createElement('p.footnote', {}, notes.join(' ')),
