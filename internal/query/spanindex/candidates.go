@@ -3,7 +3,9 @@ package spanindex
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -32,6 +34,8 @@ type partLister struct {
 	*Index
 	selection *Selection
 	state     *catalog.Catalog
+	// lookedUp has the terms that the last file was asked for, which the next ones will be too.
+	lookedUp []term
 }
 
 // ListParts returns parts that hold the candidates among all pages that were committed before the call.
@@ -40,13 +44,13 @@ func (x *Index) ListParts(ctx context.Context, selection *Selection) ([]Part, er
 	if err != nil {
 		return nil, err
 	}
-	lister := partLister{x, selection, x.options.Log.GetCatalog()} // After the files, so that it has their pages.
+	lister := partLister{Index: x, selection: selection, state: x.options.Log.GetCatalog()} // After the files, so that it has their pages.
 	files = trimDiverged(files, lister.state)
 	var parts []Part
 	selected := slices.DeleteFunc(slices.Clone(files), func(listed *file) bool { return !listed.Bounds.overlaps(selection.Bounds) })
 	if len(selected) > 0 {
 		slices.SortFunc(selected, func(a, b *file) int { return cmp.Compare(b.Bounds.Accepted.Max, a.Bounds.Accepted.Max) })
-		parts = append(parts, lister.createFilesPart(selected))
+		parts = append(parts, lister.createFilesPart(selected, 1))
 	}
 	for _, hole := range listHoles(files, lister.state, lister.state.EndPosition) {
 		parts = lister.appendPackParts(parts, hole)
@@ -92,15 +96,21 @@ func (l *partLister) replaceIfDamaged(source *file, err error) ([]Part, error) {
 
 // createFilesPart takes files that are sorted from the newest on. The part consists of the chunks of the first file with a
 // candidate, and a part for the remaining files. Most files have none for a rare value, and a task for each would double their cost.
-func (l *partLister) createFilesPart(files []*file) Part {
+// The first readyCount files need no prefetch.
+func (l *partLister) createFilesPart(files []*file, readyCount int) Part {
 	return Part{files[0].Bounds.Accepted.Max, func(ctx context.Context) (parts []Part, _ []Candidate, err error) {
 		remaining := files
+		if readyCount == 0 {
+			readyCount = min(len(files), filesPerTask)
+			l.prefetchPostings(files[:readyCount])
+		}
 		err = l.options.Budget.RunQueryTask(ctx, func() (err error) {
-			for startTime := time.Now(); len(remaining) > 0 && len(parts) == 0 && err == nil; {
+			for startTime := time.Now(); readyCount > 0 && len(parts) == 0 && err == nil; {
 				if parts, err = l.listChunkParts(remaining[0]); err != nil {
 					parts, err = l.replaceIfDamaged(remaining[0], err)
 				}
 				remaining = remaining[1:]
+				readyCount--
 				if time.Since(startTime) > stepDuration {
 					break
 				}
@@ -108,10 +118,34 @@ func (l *partLister) createFilesPart(files []*file) Part {
 			return err
 		})
 		if len(remaining) > 0 {
-			parts = append(parts, l.createFilesPart(remaining))
+			parts = append(parts, l.createFilesPart(remaining, readyCount))
 		}
 		return parts, nil, err
 	}}
+}
+
+// prefetchPostings brings the buckets of lookedUp into the page cache. A week's index is not in memory, and a task would wait for the
+// disk twice in each file, one read at a time.
+func (l *partLister) prefetchPostings(files []*file) {
+	const filesPerReader = 4
+	terms := l.lookedUp
+	if len(terms) == 0 {
+		return
+	}
+	var readers sync.WaitGroup
+	for batch := range slices.Chunk(files, filesPerReader) {
+		readers.Go(func() {
+			for _, source := range batch {
+				_ = source.read(func(reader *fileReader) (err error) { // The lookup itself reports an error.
+					for index := 0; index < len(terms) && err == nil; index++ {
+						_, err = reader.readBucket(source.Postings.getBucket(terms[index]))
+					}
+					return err
+				})
+			}
+		})
+	}
+	readers.Wait()
 }
 
 // listChunkParts returns a part for each chunk of source that has a selected row.
@@ -119,6 +153,7 @@ func (l *partLister) listChunkParts(source *file) (parts []Part, err error) {
 	err = source.read(func(reader *fileReader) error {
 		rows := newSelector(reader)
 		selected := rows.selectRows(l.selection)
+		l.lookedUp = slices.Collect(maps.Keys(rows.cache))
 		if selected.scope != scopeAll && len(selected.rows) == 0 {
 			return rows.err
 		}

@@ -165,16 +165,20 @@ const (
 	matchShort
 )
 
+func (r *fileReader) readBucket(bucket int) ([]byte, error) {
+	var offsets [2 * offsetBytes]byte
+	if _, err := r.source.ReadAt(offsets[:], int64(r.file.Postings.TableOffset)+int64(bucket)*offsetBytes); err != nil {
+		return nil, err
+	}
+	// The table has no checksum of its own. An altered offset fails that of the section, which covers its extent.
+	return r.readSection(extent{binary.LittleEndian.Uint32(offsets[:]), binary.LittleEndian.Uint32(offsets[offsetBytes:])})
+}
+
 // forEachPosting calls visit with the rows of a term, which it may do several times.
 func (r *fileReader) forEachPosting(expected term, match termMatch, visit func(rows []uint32)) error {
 	layout := &r.file.Postings
 	bucket := layout.getBucket(expected)
-	var offsets [2 * offsetBytes]byte
-	if _, err := r.source.ReadAt(offsets[:], int64(layout.TableOffset)+int64(bucket)*offsetBytes); err != nil {
-		return err
-	}
-	// The table has no checksum of its own. An altered offset fails that of the section, which covers its extent.
-	content, err := r.readSection(extent{binary.LittleEndian.Uint32(offsets[:]), binary.LittleEndian.Uint32(offsets[offsetBytes:])})
+	content, err := r.readBucket(bucket)
 	if err != nil {
 		return err
 	}
