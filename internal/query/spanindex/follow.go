@@ -7,39 +7,54 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
 )
 
 // Only the first replica of a shard that is able to builds and merges files. The others follow it: they copy its files, which takes a
 // twentieth of the time. Nothing has to agree on who builds, because any file of the log is valid on any replica.
 
-// DefaultFollowInterval is how long the files of a follower may lag, and how long a failed builder stays without a successor.
-const DefaultFollowInterval = 3 * time.Second
-
-// pollCostFactor limits the share of its time that a successor spends waiting for a builder that does not answer.
-const pollCostFactor = 10
+const (
+	// DefaultFollowInterval is how long the files of a follower may lag.
+	DefaultFollowInterval = 3 * time.Second
+	// successionIntervals pass without a builder before a follower builds. That outlasts the start of a cluster, and most restarts.
+	successionIntervals = 3
+	// pollCostFactor limits the share of its time that a successor spends waiting for a builder that does not answer.
+	pollCostFactor = 10
+)
 
 // findSource returns the state of the replica to follow, or nil if this one has to build.
 func (x *Index) findSource(ctx context.Context, state *catalog.Catalog) *peerState {
 	m := &x.maintenance
-	if time.Now().Before(m.nextPollAt) {
+	startTime := time.Now()
+	if startTime.Before(m.nextPollAt) {
 		return m.source
 	}
-	previous, startTime := m.source, time.Now()
-	m.source = nil
-	for _, replica := range x.options.ListPrecedingPeers() {
-		if fetched, err := x.fetchPeerState(ctx, replica, previous); err == nil && fetched.CanBuild {
-			m.source = fetched
-			break
-		}
+	if m.nextPollAt.IsZero() { // A replica starts as a follower.
+		position := findLastPackPosition(state)
+		m.source = &peerState{TailStart: position, TailEnd: position}
+		m.sourceSeenAt = startTime
 	}
-	m.nextPollAt = time.Now().Add(x.options.FollowInterval + pollCostFactor*time.Since(startTime))
-	if previous != nil && m.source == nil {
+	peers := x.options.ListPrecedingPeers()
+	if fetched := x.fetchBuilderState(ctx, peers); fetched != nil {
+		m.isSettled = m.isSettled && m.source != nil && m.source.Generation == fetched.Generation
+		m.source = fetched
+		m.sourceSeenAt = startTime
+	} else if m.source != nil && (len(peers) == 0 || time.Since(m.sourceSeenAt) >= successionIntervals*x.options.FollowInterval) {
+		m.source = nil
 		x.restartTail(findLastPackPosition(state))
 	}
-	if m.source != nil && (previous == nil || m.source.Generation != previous.Generation) {
-		m.isSettled = false
-	}
+	m.nextPollAt = time.Now().Add(x.options.FollowInterval + pollCostFactor*min(time.Since(startTime), x.options.FollowInterval))
 	return m.source
+}
+
+// fetchBuilderState returns that of the first of peers that can build, or nil.
+func (x *Index) fetchBuilderState(ctx context.Context, peers []peer.Replica) *peerState {
+	for _, replica := range peers {
+		if fetched, err := x.fetchPeerState(ctx, replica, x.maintenance.source); err == nil && fetched.CanBuild {
+			return fetched
+		}
+	}
+	return nil
 }
 
 // followOnce copies the newest file of source that adds anything. It replaces the files that it overlaps, such as the inputs of its merge.

@@ -54,8 +54,8 @@ type maintenanceState struct {
 	peersListedAt time.Time
 	wasDamaged    map[coverage]bool
 	// source is the latest state of the replica that this one follows, or nil.
-	source     *peerState
-	nextPollAt time.Time
+	source                   *peerState
+	sourceSeenAt, nextPollAt time.Time
 	// isSettled says that there was no hole and no merge to do, and that the files have not changed since. It keeps the idle cost
 	// independent of the count of files.
 	isSettled bool
@@ -106,10 +106,10 @@ func (x *Index) runRound(ctx context.Context) (hasMore bool, err error) {
 		}
 		x.tailStart.Store(progress.Start)
 		x.tailEnd.Store(progress.End)
-		x.canBuild.Store(!x.options.Log.IsDiskLow())
 		x.isGapless.Store(x.holeBytes.Load() == 0 && !x.options.Log.IsDiskLow())
 	}()
-	if x.options.Log.IsDiskLow() {
+	x.canBuild.Store(!x.options.Log.IsDiskLow())
+	if !x.canBuild.Load() {
 		return false, nil
 	}
 	if source := x.findSource(ctx, state); source != nil {
