@@ -234,7 +234,7 @@ func (a *Agent) openQueues() (err error) {
 	defer a.pipeline.ingestMutex.Unlock()
 	a.pipeline.queues, err = shmqueue.Listen(shmqueue.Options{
 		SocketPath: a.config.SocketPath, Listener: a.listeners.producers.Listener.(*net.UnixListener), Handover: a.inherited.Queues,
-		Directory:   a.config.getQueueDirectory(),
+		Directory: a.config.getQueueDirectory(), ExtensionBytes: memlimit.GetQueueExtensionBytes(a.config.BufferBytes),
 		BudgetBytes: buffer.GetQueueBudget(a.config.BufferBytes), HostName: a.config.Host, GRPCPort: a.propagation.grpcPort, Logger: a.logger,
 		MaxSpanBytes: a.pipeline.maxSpanBytes, Memory: a.budget, OnWakeup: a.pipeline.ingestDue.Notify, OnLostProducer: a.pipeline.recordLostProducer,
 		WrapConnection: func(conn net.Conn) net.Conn { return a.pipeline.gate.WatchConn(conn) },

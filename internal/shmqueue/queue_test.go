@@ -395,6 +395,21 @@ func TestScopesBeyondSourceTable(t *testing.T) {
 	}
 }
 
+func TestLateProducersShareTheExtension(t *testing.T) {
+	const budgetBytes, extensionBytes = 8 << 20, 8 << 20
+	agent := queuetest.NewAgent(t, "host")
+	agent.Options.BudgetBytes, agent.Options.ExtensionBytes = budgetBytes, extensionBytes
+	agent.Start()
+	for index := range 64 {
+		previousBytes := agent.Server.GetStats().QueueBytes
+		startProducer(t, agent, 0)
+		if index < 30 {
+			require.Greater(t, agent.Server.GetStats().QueueBytes-previousBytes, int64(extensionBytes/33), "index=%d", index)
+		}
+	}
+	require.LessOrEqual(t, agent.Server.GetStats().QueueBytes, int64(budgetBytes+extensionBytes))
+}
+
 func TestProducersShareBudget(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host")
 	agent.Options.BudgetBytes = 8 << 20

@@ -18,6 +18,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -27,6 +28,8 @@ const (
 	// MaxProducerCount is the limit on the queues of one agent.
 	MaxProducerCount = 1024
 
+	// extendedQueueCount covers the pods of a usual host.
+	extendedQueueCount = 32
 	// maxHandshakeCount limits the connections that have not sent their hello. Further ones wait in the kernel.
 	maxHandshakeCount  = 128
 	refusalLogInterval = 10 * time.Second
@@ -43,7 +46,7 @@ type Memory interface {
 	AddMappedBytes(byteCount int)
 }
 
-// Options configures a Server. All fields except Listener, Handover, GRPCPort and WrapConnection are required.
+// Options configures a Server. All fields except Listener, Handover, ExtensionBytes, GRPCPort and WrapConnection are required.
 type Options struct {
 	SocketPath string
 	// Listener, if not nil, already listens on SocketPath. The Server closes it.
@@ -52,8 +55,10 @@ type Options struct {
 	Handover *Handover
 	// Directory holds the queue files, except named ones beside the socket. It should be on tmpfs and as durable as the agent's buffer.
 	Directory string
-	// BudgetBytes bounds all queues together. A producer that finds it exhausted waits, and counts as loss meanwhile.
+	// BudgetBytes plus ExtensionBytes bounds all queues together. A producer that finds it exhausted waits, and counts as loss meanwhile.
 	BudgetBytes int64
+	// ExtensionBytes is further memory, which raises the size of the smaller queues.
+	ExtensionBytes int64
 	// MaxSpanBytes limits a fragmented span, which the server assembles in its heap.
 	MaxSpanBytes int
 	Memory       Memory
@@ -245,15 +250,13 @@ func (s *Server) attachQueue(producer *Producer, request hello) (*queueReader, *
 			return q, file, nil
 		}
 	}
-	usedBytes := s.GetStats().QueueBytes
-	if len(queues) >= MaxProducerCount || usedBytes+minQueueBytes > s.options.BudgetBytes {
-		return nil, nil, fmt.Errorf("%d of at most %d queues use %d of %d bytes: raise --buffer-size", len(queues), MaxProducerCount, usedBytes, s.options.BudgetBytes)
-	}
-	// The first queue gets half of the budget. The last quarter is left for queues of the minimum size.
-	sizeBytes := (s.options.BudgetBytes*3/4 - usedBytes) * 2 / int64(2*len(queues)+3)
 	target := s.directory
 	if request.isNamed {
 		target = s.namedDirectory
+	}
+	sizeBytes, err := s.chooseQueueSize(target)
+	if err != nil {
+		return nil, nil, err
 	}
 	q, err := target.createQueue(planGeometry(sizeBytes, request))
 	if err != nil {
@@ -262,6 +265,25 @@ func (s *Server) attachQueue(producer *Producer, request hello) (*queueReader, *
 	s.replaceQueues(append(slices.Clone(queues), q))
 	file, err := q.attachProducer(producer)
 	return q, file, err
+}
+
+// chooseQueueSize gives the first queue half of the budget, and leaves its last quarter for queues of the minimum size. A process that
+// starts late may have the highest rate, so each of the next extendedQueueCount gets at least its part of Options.ExtensionBytes.
+func (s *Server) chooseQueueSize(target directory) (sizeBytes int64, err error) {
+	stats, limitBytes := s.GetStats(), s.options.BudgetBytes+s.options.ExtensionBytes
+	if stats.QueueCount >= MaxProducerCount || stats.QueueBytes+minQueueBytes > limitBytes {
+		return 0, fmt.Errorf("%d of at most %d queues use %d of %d bytes: raise --buffer-size", stats.QueueCount, MaxProducerCount, stats.QueueBytes, limitBytes)
+	}
+	sizeBytes = (s.options.BudgetBytes*3/4 - stats.QueueBytes) * 2 / int64(2*stats.QueueCount+3)
+	extendedBytes := s.options.ExtensionBytes / extendedQueueCount
+	if sizeBytes >= extendedBytes || stats.QueueCount > extendedQueueCount || stats.QueueBytes+extendedBytes > limitBytes {
+		return sizeBytes, nil
+	}
+	// A file system that is sized for the budget alone must keep its space for further processes.
+	if usage, err := filesystem.GetUsage(string(target)); err == nil && usage.FreeBytes >= limitBytes-stats.QueueBytes {
+		return extendedBytes, nil
+	}
+	return sizeBytes, nil
 }
 
 func (q *queueReader) attachProducer(producer *Producer) (file *os.File, err error) {

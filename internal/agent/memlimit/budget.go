@@ -60,6 +60,12 @@ func GetRuntimeLimit(bufferBytes int64) int64 { return bufferBytes/10 + 19_000_0
 // GetWorkingBytes returns the part of GetRuntimeLimit that an idle agent does not use. Fixed limits are shares of it.
 func GetWorkingBytes(bufferBytes int64) int { return int(GetRuntimeLimit(bufferBytes)) - 9_000_000 }
 
+// GetQueueExtensionBytes returns the part of GetWorkingBytes that producer queues may take beyond their own budget: none up to a
+// buffer of 100 MB, whose other users need all of it, and 13.5 MB with 1 GB.
+func GetQueueExtensionBytes(bufferBytes int64) int64 {
+	return max(bufferBytes-100_000_000, 0) * 15 / 1000
+}
+
 // GetMaxSpanBytes limits a span with its resource and scope.
 func GetMaxSpanBytes(bufferBytes int64) int { return max(int(bufferBytes/100), minSpanLimitBytes) }
 

@@ -53,6 +53,8 @@ func (c Compression) getMaxRecentBytes() uint64 {
 const (
 	// maxSkipCount bounds the backoff after input that did not compress.
 	maxSkipCount = 31
+	// maxEncodingSkipCount bounds it after fragments that did not suit the field codec. A skipped one is still compressed.
+	maxEncodingSkipCount = 255
 	// minEntryShare is the inverse of the share of a block below which its entries stay raw. That costs at most 5% of the history.
 	minEntryShare = 16
 )
@@ -72,13 +74,13 @@ func (b *backoff) takeSkip() bool {
 	return true
 }
 
-func (b *backoff) recordResult(isSuccess bool) {
+func (b *backoff) recordResult(isSuccess bool, maxCount int) {
 	if isSuccess {
 		b.nextSkipCount = 0
 		return
 	}
 	b.skipCount = b.nextSkipCount
-	b.nextSkipCount = min(2*b.nextSkipCount+1, maxSkipCount)
+	b.nextSkipCount = min(2*b.nextSkipCount+1, maxCount)
 }
 
 // isWorthDecoding reports whether compression has saved a third of rawBytes. A pin reads raw bytes in place, but must decode the
@@ -100,7 +102,7 @@ func (c *compressor) compressBlock(mode Compression, block []byte, entryBytes in
 	c.output = bufferpool.GrowScratch(c.output[:0], compression.GetMaxOutputBytes(len(block)))
 	c.output, isCompressed = compression.Append(c.output, block)
 	isSmall := isCompressed && isWorthDecoding(len(block)-len(c.output), entryBytes)
-	if c.recordResult(isSmall); !isSmall {
+	if c.recordResult(isSmall, maxSkipCount); !isSmall {
 		return frameRawBlock, block
 	}
 	return frameCompressedBlock, c.output

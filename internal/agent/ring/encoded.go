@@ -146,7 +146,7 @@ func (r *Ring) stageEncodedFragment(builder *blockBuilder) bool {
 	isSmall := r.encoder.encodeSpans(&r.recent, s.spanRecords, s.spanSources) && encoded.longLiteralBytes < block.MinCompressionBytes &&
 		float32(len(encoded.sequence)+len(encoded.outlines)) <= choice.entryRatio*float32(encoded.spanBytes) &&
 		isWorthDecoding(encoded.spanBytes-len(encoded.sequence), encoded.spanBytes)
-	if choice.recordResult(isSmall); !isSmall {
+	if choice.recordResult(isSmall, maxEncodingSkipCount); !isSmall {
 		return false
 	}
 	start := len(builder.data)
