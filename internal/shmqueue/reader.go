@@ -291,7 +291,7 @@ func (q *queueReader) readDescriptorHeader(sink Sink) (backlogAge time.Duration)
 
 // reportClientLoss passes on a loss that the client has marked. One that precedes the queue is that of its earlier queue.
 func (q *queueReader) reportClientLoss(since time.Duration, sink Sink) {
-	if since-time.Millisecond > time.Since(q.createdAt) { // A word has milliseconds.
+	if since-2*time.Millisecond > time.Since(q.createdAt) { // The age of a word is up to 2 ms too high.
 		sink.RecordDrop(since)
 	} else {
 		sink.RecordOverflow(since)
