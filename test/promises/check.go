@@ -218,6 +218,15 @@ func hasOutage(probes []*probeEvent) bool {
 
 // hasLostBuffer reports whether spans that the agent received at start may have left its buffer by end.
 func (c *checker) hasLostBuffer(host string, start, end time.Duration) bool {
+	return c.hasBufferChanged(host, start, end, true)
+}
+
+// hasNewBuffer is hasLostBuffer without the wraps of the ring, which a pin outlasts.
+func (c *checker) hasNewBuffer(host string, start, end time.Duration) bool {
+	return c.hasBufferChanged(host, start, end, false)
+}
+
+func (c *checker) hasBufferChanged(host string, start, end time.Duration, includesWraps bool) bool {
 	if c.hasDeclaredFault(host, start, end, faultPowerLoss) {
 		return true
 	}
@@ -225,7 +234,7 @@ func (c *checker) hasLostBuffer(host string, start, end time.Duration) bool {
 	for _, probe := range c.probes[host] {
 		switch {
 		case probe.Status != http.StatusOK:
-		case probe.Wrapped && probe.HistorySeconds < (probe.End-start).Seconds():
+		case includesWraps && probe.Wrapped && probe.HistorySeconds < (probe.End-start).Seconds():
 			return true
 		case probe.End < start || incarnation == "":
 			incarnation = probe.Incarnation

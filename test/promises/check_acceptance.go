@@ -68,20 +68,6 @@ func (c *checker) hasFailed(host string, start, end time.Duration) bool {
 	return false
 }
 
-// hasNewBuffer is hasLostBuffer without the wraps of the ring, which a pin outlasts.
-func (c *checker) hasNewBuffer(host string, start, end time.Duration) bool {
-	incarnations := map[string]bool{}
-	for _, probe := range c.getProbes(host, start, unlimitedTime) {
-		if probe.Status != http.StatusOK {
-			continue
-		}
-		if incarnations[probe.Incarnation] = true; probe.Start > end {
-			break
-		}
-	}
-	return len(incarnations) > 1 || c.hasDeclaredFault(host, start, end, faultPowerLoss)
-}
-
 // checkStorageBeforeAcceptance requires a read that follows a 202 with stored: true to have the spans that a connected host held before that trigger.
 // No later fault excuses their absence. checkCompleteness covers a complete read.
 func (c *readChecker) checkStorageBeforeAcceptance() {
