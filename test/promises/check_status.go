@@ -133,8 +133,8 @@ func (c *readChecker) isDoubtExplained(host, reason string) bool {
 	if c.hasLostBuffer(host, start, end) || hasStockSDK && c.getRetriesEnd(host, start) >= start {
 		return true
 	}
-	// After a span in the first second of a new buffer, the period starts 10 minutes early (A17).
-	isStartKnown := !slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return c.hasNewBuffer(write.Node, write.Start-libraryMargin, write.End) })
+	// The period starts earlier if a span arrives just after its agent has started or resumed (A17).
+	isStartKnown := !slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return c.hasFailed(write.Node, write.Start-libraryMargin, write.End) })
 	if isStartKnown && (reason == "spans_dropped" || reason == "buffer_lost") { // A partition, an upgrade or a fault of coordinators loses no input.
 		return c.hasFailed(host, start, end) || c.hasDeclaredFault(host, start, end, faultOutage) || c.hasFailedExport(host, start, end)
 	}
