@@ -40,6 +40,7 @@ var (
 	syncDelay          = flag.Duration("sync-delay", 0, "while requests start, a coordinator completes one fsync in this time, so that a small storm is deferred")
 	coordinatorCPUs    = flag.String("coordinator-cpus", "", "restrict the coordinators to these CPUs")
 	serviceLanguages   = flag.String("services", "go", "the services that are killed and stopped: some of go, python, node and java, with commas")
+	hasDiskStalls      = flag.Bool("disk-stalls", false, "add a stall of the disk to the coordinators' faults")
 	binaryPath         = flag.String("binary", "", "test this retrace executable instead of building one")
 	initialBinaryPath  = flag.String("initial-binary", "", "start with this earlier retrace executable, and restart all nodes with the tested one halfway; select no other fault")
 	outputDirectory    = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
@@ -122,6 +123,15 @@ func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coord
 		}
 	}}
 	coordinatorFaults = slices.Concat(agentFaults, []fault{restartAll, splitSites})
+	if *hasDiskStalls {
+		coordinatorFaults = append(coordinatorFaults, fault{"disk stall", faultOutage, func(node *localcluster.Node) func() {
+			resume, err := node.StallDisk()
+			if reportError(err); err != nil {
+				return func() {}
+			}
+			return resume
+		}})
+	}
 	if *hasPausedRestarts {
 		return []fault{addPauseToRestart(agentFaults[len(agentFaults)-1], cluster.Agents)}, coordinatorFaults
 	}
@@ -244,7 +254,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	binary := buildBinary(t)
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
 		Binary: cmp.Or(*initialBinaryPath, binary), DataDirectory: directory, HostNames: localcluster.GetHostNames(5),
-		BufferBytes: *bufferBytes, Coordinators: *coordinatorCount, Partitionable: true, StallableDisks: *syncDelay > 0, CoordinatorCPUList: *coordinatorCPUs,
+		BufferBytes: *bufferBytes, Coordinators: *coordinatorCount, Partitionable: true, StallableDisks: *syncDelay > 0 || *hasDiskStalls, CoordinatorCPUList: *coordinatorCPUs,
 		CoordinatorFlags: []string{"--export-endpoint=http://" + exportListener.Addr().String()},
 	})
 	require.NoError(t, err)
