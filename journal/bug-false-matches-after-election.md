@@ -13,7 +13,9 @@ A regression of the fix of [W142](bug-match-after-unknown-silence.md).
   A host counted as answered while its match still awaited a lookup. After a storm, an S3 outage of 76 s and a leader's kill, a model that tested the fix saw 2 of 100 traces stay `complete` without a late span.
   That was one run of three, with no baseline, but the attempt's own gain was not established either.
 
-**Open.** The lookups remain, and `TestFalseMatchOfAConnectedHostNeedsNoLookupAfterAnElection` is the expected failure. The fix of W142 stays, because that bug left a partial trace `complete`.
+**Fixed by the coverage log.** In a storm it says several times a second how far the hosts have answered, and a match that awaits its lookup is a pending marker. So a new leader
+knows that a connected host was not silent, and looks nothing up. `TestFalseMatchOfAConnectedHostNeedsNoLookupAfterAnElection` checks that. A shard that was idle for over 10 s
+still makes the lookups. The measurements below are of the earlier core, and were not repeated.
 
 **Measurements.** Each pair ran side by side on an overloaded machine, and counts the traces of 5,000 that lost a late span. Two runs of one build differed by up to twelve times
 (625 and 51), so these pairs do not establish the size of the gain, or whether the delayed release or the lookups did more harm.

@@ -19,3 +19,34 @@ Each has its own `bug-*.md`. Those of A17, A46, A48, W26 and W31 describe an att
   For the Go library, the age of its oldest held record would bound that. It needs a new message in the queue's protocol.
 - **W24:** `TestSimulation` fails with the seeds 930044140 and 960023728, two of 300,000. A trace with no span is triggered over 10 minutes after its request. A cut-off host returns and proves those
   10 minutes, which clears its entry although it had overwritten the request before.
+
+## With the coverage log
+
+Each case was run again on the core that derives the status at read time. It changes who decides and when, but not what the coordinators can know.
+
+| Bug | State | Why |
+|---|---|---|
+| D250 | Fixed | The log tells a new leader how far each host had answered. |
+| A13 | Open for an election only | A trigger's ID makes a resubmission change nothing. A trace that is pending at an election may have lost a report, and a host that fails then cannot repeat it. |
+| A17, A117, W10, H12, W26 | Open | Each has two histories with the same input, as above and in its own entry. Both scripts of A17, and that of W26, gave the same result as before. |
+| W8 | Open | 14 of 600 late spans were lost in one run, all listed. A match of the filter is provisional until a leader confirms it, and an unconfirmed match is never spilled (P5). |
+
+One script of A12 expects `complete` after an agent was killed and a trigger was accepted during its downtime. The trace lists that host with `spans_dropped`, as promised: its OTLP
+ports were closed in the period, which a trigger extends. The other script of A12, whose host is only cut off, passes.
+
+## A fault's cost to other traces
+
+20 hosts with the Go library and queue plug-ins, three coordinators, 100 triggers/s for 25 s, every call through a proxy, on two shared cores. The rows are the requests with no visit
+on the failed host. Each is one run, and the first four ran two at a time.
+
+| Fault | Requests | No gap | `complete` | Answer, p50 and p99 |
+|---|---|---|---|---|
+| None | 2,450 | all | all | 77, 273 ms |
+| One host crashes after 5 s | 2,333 | all | 387 | 87, 361 ms |
+| An agent is paused for 3 s of every 5 s | 1,924 | all | all | 107, 789 ms |
+| A service is killed every 5 s | 2,154 | all | all | 89, 262 ms |
+| None, alone | 2,450 | all | all | 12, 93 ms |
+| The pauses, alone | 1,924 | all | all | 18, 804 ms |
+| An agent runs a tenth of the time, alone | 1,874 | all | all | 62, 128 ms |
+
+A host is current until it lags by 500 ms, so the triggers of that first half second wait for it. With six hosts and single-span traces the slowest took 0.53 and 0.59 s.

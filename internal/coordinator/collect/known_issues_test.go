@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
@@ -50,4 +51,21 @@ func TestResubmissionChangesNoStatusIfItsLeaderFails(t *testing.T) {
 	}
 	s.runFor(15 * time.Second)
 	require.Equal(t, "complete with 1 spans", s.String(), testutil.KnownIssue)
+}
+
+func TestSpanCountIncludesThePartThatAFailedHostHadSent(t *testing.T) {
+	isControl, s := testutil.StartKnownIssue(t), newFixedSchedule(t, model.InputLibrary)
+	s.budget, s.maxPadding = 1, 60_000
+	s.electLeader()
+	for range 10 {
+		s.addSpan(s.root, s.root.spanID, otlp.SpanKindInternal, requestStart+1)
+	}
+	s.onChange = func(*committedTrace) {
+		if !isControl && len(s.spanHosts) > 0 && !s.a.isStopped {
+			s.a.stop()
+		}
+	}
+	s.triggerAfterRequest()
+	s.runFor(time.Minute)
+	require.EqualValues(t, len(s.spanHosts), s.revisions[len(s.revisions)-1].Header.SpanCount, testutil.KnownIssue)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestFalseMatchesAfterAnElectionDelayNoLateSpan(t *testing.T) {
@@ -30,13 +29,15 @@ func TestFalseMatchesAfterAnElectionDelayNoLateSpan(t *testing.T) {
 	require.True(t, s.isIdle())
 }
 
+// The coverage log of a shard with triggers says how far the hosts had answered. An idle shard's does not, but it has few false matches.
 func TestFalseMatchOfAConnectedHostNeedsNoLookupAfterAnElection(t *testing.T) {
-	isControl := testutil.StartKnownIssue(t)
-	s := newScheduleWithLateSpan(t, 100*time.Second)
+	s := newFixedSchedule(t, model.InputLibrary)
 	s.runUntil(90 * time.Second)
-	if !isControl {
-		s.electLeader()
-	}
+	s.trigger("a")
 	s.runFor(time.Second)
-	require.False(t, s.tracker.MayHaveExpiredMatch(s.tracker.GetHost("c")), "known issue")
+	s.electLeader()
+	for range 100 {
+		require.False(t, s.tracker.MayHaveExpiredMatch(s.tracker.GetHost("c")), "at %v", s.now)
+		s.runFor(10 * time.Millisecond)
+	}
 }

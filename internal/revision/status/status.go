@@ -205,6 +205,7 @@ func JudgeSuperseded(revision, successor *model.Revision, log *coverage.Log) err
 	} else if stored.Status == model.StatusCollecting { // The leader saw an update that had not committed yet.
 		stored.Status = stored.ComputeStatus()
 	}
+	stored.FinishedAtUnixMicro = min(stored.FinishedAtUnixMicro, next.StoredAtUnixMicro-1) // An export's destination orders by it.
 	stored.Write(revision)
 	return nil
 }

@@ -104,3 +104,19 @@ func TestRevisionWithoutItsLogIsNotComplete(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "incomplete none, (forgotten hosts) history_expired", formatStatus(detached, State{Log: newLog(time.Second, 0)}))
 }
+
+// By the latest log the first revision is overdue, which it would have become only after its successor.
+func TestSupersededRevisionFinishesBeforeItsSuccessor(t *testing.T) {
+	const successorAge = 10 * time.Second
+	first, second := newManifest(unresolvedCall), newManifest()
+	first.StoredAtUnixMicro, second.StoredAtUnixMicro = triggeredAt.Microseconds(), (triggeredAt + successorAge).Microseconds()
+	second.Facts.DueFrom, second.Facts.WrittenAt = triggeredAt+successorAge, triggeredAt+successorAge
+	var revision, successor model.Revision
+	first.Write(&revision)
+	second.Write(&successor)
+	require.NoError(t, JudgeSuperseded(&revision, &successor, newLog(time.Minute, 0)))
+	judged, err := manifest.Read(&revision)
+	require.NoError(t, err)
+	require.Equal(t, model.StatusIncomplete, judged.Status)
+	require.Less(t, judged.FinishedAtUnixMicro, second.StoredAtUnixMicro)
+}
