@@ -247,7 +247,7 @@ func (c *Client) performHandshake(conn *net.UnixConn) error {
 func (c *Client) sendMessages(ctx context.Context, conn *net.UnixConn) error {
 	var batch []byte
 	var backlogSince time.Time
-	pacer := pacing.Pacer{BusyPerSecond: busyWritesPerSecond, Phase: pacing.GetHostPhase(c.GetHost())}
+	pacer := pacing.Pacer{BusyPerSecond: busyWritesPerSecond, Phase: pacing.ServicePhase}
 	for {
 		select {
 		case <-ctx.Done():

@@ -13,7 +13,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
-	"github.com/dalmora-pay/retrace/internal/system/pacing"
 )
 
 var (
@@ -68,7 +67,6 @@ type connection struct {
 func (u *Uplink) serveConnection(ctx context.Context, p *peer, socket net.Conn) error {
 	c := &connection{uplink: u, peer: p, conn: wire.NewConn(socket, wire.ConnOptions{}), openedAt: time.Now(), shedThreshold: rand.Float64()}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
-	c.conn.SetPhase(u.phase + pacing.Period/2) // By then an answer has usually carried the triggers and updates.
 	// Closing a TLS socket may block, so it must not delay the next connection attempt.
 	u.goroutines.Add(1)
 	context.AfterFunc(c.ctx, func() {
@@ -164,9 +162,6 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	if c.enqueueAnswersLocked(); c.enqueuedBytes > 0 && !now.Before(u.activeUntil) && u.buffer.GetStatus().PinCount > 0 {
 		u.activateLocked(now)
 	}
-	if c.enqueuedBytes > 0 && len(frame) >= stormFrameBytes {
-		c.stormFrameAt = now
-	}
 	if c.enqueuedBytes > 0 && (len(frame) >= stormFrameBytes || now.Sub(previousFrameAt) < activeInterval) {
 		u.handleBusyFrameLocked(now)
 	}
@@ -208,6 +203,9 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 			err = c.handleReplayLocked(now, channel, &c.feed)
 		}
 	case wire.TypeFeedBatch:
+		if len(body) >= stormFrameBytes { // Releases alone make the frames of a hot host as large.
+			c.stormFrameAt = now
+		}
 		err = c.handleBatchLocked(now, body)
 	case wire.TypeBatchEnd:
 		var number uint64

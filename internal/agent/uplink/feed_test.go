@@ -70,6 +70,20 @@ func TestTriggerGoesWithTheNextAnswerOnlyDuringAStorm(t *testing.T) {
 	})
 }
 
+func TestManyReleasesAreNoStorm(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		frame := encodeBatch(&model.Feed{FeedHeader: model.FeedHeader{Term: 1}})
+		for len(frame) < stormFrameBytes {
+			frame = wire.AppendRelease(frame, &model.Release{})
+		}
+		f.a.send(frame)
+		time.Sleep(time.Millisecond)
+		f.startTrigger("slow")
+		time.Sleep(time.Millisecond)
+		require.Len(t, f.a.inbox[wire.TypeTriggerRequest], 1)
+	})
+}
+
 func TestFeedClaimsItsShardAndRepeatsDiscardedUpdates(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.a.exchangeFeed(t, 1)

@@ -13,7 +13,7 @@ const (
 	// activeDuration afterwards. At other times the uplink wakes only for heartbeats.
 	activeInterval = 2 * pacing.Period
 	activeDuration = 2 * time.Second
-	// An answered frame of stormFrameBytes has the keys of a storm, so the next one comes within busyTimeout.
+	// A feed batch of stormFrameBytes has the keys of a storm, so the next one comes within busyTimeout.
 	stormFrameBytes = 2048
 	busyTimeout     = pacing.MaxTick * 3 / 2
 	// pressureStep is the change of pin pressure that is reported without waiting for the next heartbeat.

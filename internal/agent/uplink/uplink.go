@@ -105,7 +105,7 @@ type Uplink struct {
 	timer      *time.Timer
 	departed   wait.Signal
 	createdAt  time.Time
-	phase      time.Duration // When busy services and coordinators write to this agent.
+	phase      time.Duration // Of the timer.
 
 	mutex              sync.Mutex
 	hello              wire.Hello

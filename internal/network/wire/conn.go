@@ -80,18 +80,11 @@ func NewConn(socket net.Conn, options ConnOptions) *Conn {
 		closed:    make(chan struct{}),
 		writeLock: semaphore.NewWeighted(1),
 		scheduled: Bulk,
-		pacer:     pacing.Pacer{BusyPerSecond: busyMessagesPerSecond},
+		pacer:     pacing.Pacer{BusyPerSecond: busyMessagesPerSecond, Phase: pacing.AgentPhase},
 	}
 	conn.reader = bufio.NewReaderSize(countingReader{conn}, readBufferBytes)
 	conn.writer.Go(conn.runWriter)
 	return conn
-}
-
-// SetPhase sets the phase at which a busy connection with no Clock writes Paced messages.
-func (c *Conn) SetPhase(phase time.Duration) {
-	c.queueMutex.Lock()
-	defer c.queueMutex.Unlock()
-	c.pacer.Phase = phase
 }
 
 // Send copies whole encoded messages into the queue. It never blocks.

@@ -63,7 +63,7 @@ func TestLazyMessageGoesWithNextFrameInOrder(t *testing.T) {
 func TestBusyConnectionCoalescesPacedMessages(t *testing.T) {
 	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
 		const messagesPerPeriod, phase = 20, 3500 * time.Microsecond
-		sender.SetPhase(phase)
+		sender.pacer.Phase = phase
 		var sending sync.WaitGroup
 		defer sending.Wait()
 		sending.Go(func() {

@@ -1,15 +1,21 @@
 // Package pacing decides when a sender flushes its batch. A write and the wake-up of its receiver cost as much as the
 // work on tens of items, so a busy sender flushes once per Period, and a quiet one does not wait.
 //
-// Busy senders flush at a phase of the wall clock that depends on the receiver. An agent's services and coordinators
-// therefore wake it together, while a coordinator's writes to different agents are spread out. Clock error costs only
-// that saving. See journal/batching.md.
+// Busy senders flush at phases of the wall clock, in the order of a trigger's path, so that it waits only for the first of them.
+// Clock error costs only that saving. See journal/batching.md and journal/trigger-latency.md.
 package pacing
 
 import "time"
 
-// Period is the time between the flushes of a busy sender.
-const Period = 20 * time.Millisecond
+const (
+	// Period is the time between the flushes of a busy sender.
+	Period = 20 * time.Millisecond
+	// AgentPhase is when a busy agent writes to its gateway, one hop before PhaseToLeaders. ServicePhase is when a busy service writes
+	// to its agent, one hop before that.
+	AgentPhase   = Period - hopTime
+	ServicePhase = AgentPhase - hopTime
+	hopTime      = 2 * time.Millisecond
+)
 
 // rateWindow is the shortest time over which a rate is measured.
 const rateWindow = 250 * time.Millisecond
@@ -19,7 +25,7 @@ func GetTimeToPhase(now time.Time, phase time.Duration) time.Duration {
 	return Period - (time.Duration(now.UnixNano())-phase)%Period
 }
 
-// GetHostPhase returns the phase at which busy senders write to a host's agent.
+// GetHostPhase returns a phase that spreads the periodic work of hosts.
 func GetHostPhase[Key ~uint64](host Key) time.Duration {
 	return time.Duration(host>>32) * time.Millisecond % Period
 }
