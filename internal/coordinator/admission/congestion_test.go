@@ -50,7 +50,7 @@ func TestShareKeepsALinkBusyWithAShortQueue(t *testing.T) {
 			worstDelay, utilization = max(worstDelay, delays[index]), utilization+min(load, 1)/300
 		}
 	}
-	require.Less(t, worstDelay, 250*time.Millisecond)
+	require.Less(t, worstDelay, 3*targetNetworkDelay)
 	require.Greater(t, utilization, 0.85)
 }
 

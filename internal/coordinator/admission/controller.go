@@ -32,8 +32,9 @@ const (
 	// burstLoad is the load of the window up to which no name is deferred while there is no backlog and no congestion. That lets traces
 	// outlast a stall of the hosts of about a second, in which their deferral would only add work and delay. The rest up to 2 is for rare names.
 	burstLoad = 1.75
-	// minDrainShare of the least window per second is the drain rate that a shard expects while it stores nothing.
-	minDrainShare = 0.25
+	// minDrainShare of the least window per second is the drain rate that a shard expects while it stores less, as when the feed of a
+	// storm fills its network.
+	minDrainShare = 0.5
 	// backlogShare is the part of the window that deferred traces may fill.
 	backlogShare = 0.5
 	// promotionLoad is the load up to which a deferred trace is granted that a reader or a host asks for.
@@ -75,7 +76,7 @@ type Backlog struct {
 	MemoryLoad float64
 	// HostLag is the time by which the hosts of most traces are behind the feed or their input.
 	HostLag time.Duration
-	// NetworkDelay is the time for which data queues between the node and its most congested peer.
+	// NetworkDelay is the time for which data queues at the most congested node.
 	NetworkDelay time.Duration
 	// StoreDelay is the age of the oldest uncommitted segment beyond the time of the fastest commit.
 	StoreDelay time.Duration
@@ -129,7 +130,7 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 	}
 	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
 	maxLoad := 2 - weight
-	isBurst := c.backlog.DeferredTraces == 0 && c.congestion.peakDelay < targetNetworkDelay && now >= c.refusingUntil && c.backlog.MemoryLoad < 1 && c.getWindowLoad(c.windowShare) < burstLoad
+	isBurst := c.backlog.DeferredTraces == 0 && c.congestion.isCalm() && now >= c.refusingUntil && c.backlog.MemoryLoad < 1 && c.getWindowLoad(c.windowShare) < burstLoad
 	isDeferred := c.getWindowLoad(math.Pow(c.windowShare, weight)) >= maxLoad && !isBurst
 	load, cause := c.findHighestLoad(pressure, isDeferred)
 	if load >= maxLoad {

@@ -42,7 +42,7 @@ type Hub struct {
 	networkDelay     atomic.Int64
 	healthChanged    wait.Signal
 	settingsReported wait.Signal
-	worstDelay       atomic.Int64
+	worstPeerDelay   atomic.Int64
 	isSaturated      atomic.Bool
 
 	mutex        sync.RWMutex

@@ -99,7 +99,7 @@ func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) 
 	var worstDelay time.Duration
 	for _, l := range h.links {
 		if l.path.IsPeerSlow = l.target.Slow; !l.target.Slow && l.silentTickCount < silentLinkTicks {
-			worstDelay = max(worstDelay, l.path.GetExternalDelay())
+			worstDelay = max(worstDelay, l.path.PeerDelay)
 		}
 		if paths = append(paths, l.path); l.prober.takeSample(l.path, schedulingDelay) {
 			l.conn.Send(wire.Immediate, probe)
@@ -107,7 +107,7 @@ func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) 
 			l.conn.Send(wire.Paced, keepalive)
 		}
 	}
-	h.worstDelay.Store(int64(worstDelay))
+	h.worstPeerDelay.Store(int64(worstDelay))
 	wasSlow := h.health.IsSlow()
 	h.health.Update(paths, h.isSaturated.Load(), h.clock.GetTick())
 	h.networkDelay.Store(int64(h.health.GetDelay()))
@@ -117,9 +117,11 @@ func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) 
 // GetNetworkDelay returns the median, over this node's links, of the round trip above its usual value.
 func (h *Hub) GetNetworkDelay() time.Duration { return time.Duration(h.networkDelay.Load()) }
 
-// GetWorstDelay returns the highest delay of a link, without this node's own time. It ignores the peers that carry no traffic: those that
+// GetWorstDelay returns the highest GetNetworkDelay of this node and its peers. It ignores the peers that carry no traffic: those that
 // are silent, or have shed their work.
-func (h *Hub) GetWorstDelay() time.Duration { return time.Duration(h.worstDelay.Load()) }
+func (h *Hub) GetWorstDelay() time.Duration {
+	return max(h.GetNetworkDelay(), time.Duration(h.worstPeerDelay.Load()))
+}
 
 // TakeSchedulingDelay returns the sum, since the last call, of the waits for a processor of a goroutine that runs once per health.Interval.
 func (h *Hub) TakeSchedulingDelay() time.Duration { return time.Duration(h.schedulingDelay.Swap(0)) }

@@ -84,8 +84,7 @@ func (p *Path) getDelay() time.Duration {
 	return max(slices.Min(p.recent[:])-slices.Min(p.baselines[:]), 0)
 }
 
-// GetExternalDelay is the recent delay without the time that the probes waited for the node itself.
-func (p *Path) GetExternalDelay() time.Duration {
+func (p *Path) getExternalDelay() time.Duration {
 	return slices.Min(p.external[:]) - slices.Min(p.baselines[:])
 }
 
@@ -131,7 +130,7 @@ func (m *Monitor) Update(paths []*Path, isSaturated bool, tick time.Duration) {
 	if isSaturated {
 		threshold = max(threshold, saturatedDelay)
 	}
-	externalDelay := getLowerMedian(paths, (*Path).GetExternalDelay)
+	externalDelay := getLowerMedian(paths, (*Path).getExternalDelay)
 	if m.suspectCount, m.delaySum = m.suspectCount+1, m.delaySum+externalDelay; externalDelay < threshold {
 		m.suspectCount, m.delaySum = 0, 0
 	} else if m.suspectCount >= confirmationCount && (m.isSlow || m.delaySum >= min(delaySumTicks*tick, maxDelaySum)) {
