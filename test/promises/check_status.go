@@ -134,7 +134,7 @@ func (c *readChecker) isDoubtExplained(host, reason string) bool {
 		return true
 	}
 	// The period starts earlier if a span arrives just after its agent has started or resumed (A17).
-	isStartKnown := !slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return c.hasFailed(write.Node, write.Start-libraryMargin, write.End) })
+	isStartKnown := !slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return c.hasFailed(write.Node, write.Start-maxRecoveryTime, write.End) })
 	if isStartKnown && (reason == "spans_dropped" || reason == "buffer_lost") { // A partition, an upgrade or a fault of coordinators loses no input.
 		return c.hasFailed(host, start, end) || c.hasDeclaredFault(host, start, end, faultOutage) || c.hasFailedExport(host, start, end)
 	}
