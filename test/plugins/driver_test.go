@@ -49,20 +49,23 @@ type loader struct {
 	application string // The directory whose dependencies the driver uses.
 	// useAutoconfiguration selects the Java SDK's autoconfiguration instead of the Java agent.
 	useAutoconfiguration bool
-	versions             string // Shell assignments for stack.Install.
-	runtime              string // Replaces the program node.
-	usesQueue            bool   // startAgent gives the agent a socket.
-	repository           string // Has the plug-in and the driver, if they are not those of this repository.
+	versions             string   // Shell assignments for stack.Install.
+	runtime              string   // Replaces the program node.
+	variables            []string // Of the driver's environment.
+	usesQueue            bool     // startAgent gives the agent a socket.
+	repository           string   // Has the plug-in and the driver, if they are not those of this repository.
 }
 
 var (
-	javaAgentLoader = loader{name: "java_agent", language: stack.Java, program: "mvn", application: "test/plugins/testdata/java"}
-	javaSDKLoader   = loader{name: "java_sdk", language: stack.Java, program: "mvn", application: "test/plugins/testdata/java", useAutoconfiguration: true}
-	pythonLoader    = loader{name: "python", language: stack.Python, program: "python3", application: "test/plugins/testdata/python"}
-	nodeLoader      = loader{name: "node", language: stack.Node, program: "npm", application: "examples/payments/authorizer"}
-	goLoader        = loader{name: "go"} // The Go library, which has only the queue.
-	queueLoaders    = []loader{javaAgentLoader, javaSDKLoader, pythonLoader, nodeLoader, goLoader}
-	loaders         = []loader{javaAgentLoader, javaSDKLoader, pythonLoader, nodeLoader}
+	javaAgentLoader        = loader{name: "java_agent", language: stack.Java, program: "mvn", application: "test/plugins/testdata/java"}
+	javaSDKLoader          = loader{name: "java_sdk", language: stack.Java, program: "mvn", application: "test/plugins/testdata/java", useAutoconfiguration: true}
+	pythonLoader           = loader{name: "python", language: stack.Python, program: "python3", application: "test/plugins/testdata/python"}
+	nodeLoader             = loader{name: "node", language: stack.Node, program: "npm", application: "examples/payments/authorizer"}
+	nodeWithoutAddonLoader = loader{name: "node_without_addon", language: stack.Node, program: "npm", application: nodeLoader.application, variables: []string{"NODE_OPTIONS=--no-addons"}}
+	goLoader               = loader{name: "go"} // The Go library, which has only the queue.
+	queueLoaders           = []loader{javaAgentLoader, javaSDKLoader, pythonLoader, nodeLoader, goLoader}
+	conformanceLoaders     = append(slices.Clone(queueLoaders), nodeWithoutAddonLoader)
+	loaders                = []loader{javaAgentLoader, javaSDKLoader, pythonLoader, nodeLoader}
 )
 
 func runForEachLoader(t *testing.T, test func(*testing.T, loader)) { runForLoaders(t, loaders, test) }
@@ -148,7 +151,7 @@ func (l loader) buildCommand(t testing.TB, tracing stack.Tracing, agentURL strin
 		}
 		tracing = stack.Untraced
 	}
-	arguments = stack.BuildCommand(l.language, tracing, directory, agentURL, arguments...)
+	arguments = slices.Concat(l.variables, stack.BuildCommand(l.language, tracing, directory, agentURL, arguments...))
 	if l.runtime != "" {
 		testutil.RequireProgram(t, l.runtime, "run .ci/install-otel-tools")
 		arguments[slices.Index(arguments, "node")] = l.runtime

@@ -73,7 +73,7 @@ func (c *queueClient) waitForEvents(t *testing.T, kind model.EventKind, minCount
 
 // The queue has 1 MiB, so these cases wrap it many times.
 func TestQueueLosesNothing(t *testing.T) {
-	runForLoaders(t, queueLoaders, func(t *testing.T, l loader) {
+	runForLoaders(t, conformanceLoaders, func(t *testing.T, l loader) {
 		agent := newQueueAgent(t)
 		client := l.startQueueClient(t, agent)
 		attributes := map[string]string{"body": strings.Repeat("x", 1000)}
@@ -158,7 +158,7 @@ func TestConcurrentThreadsKeepTheOrderOfEachVisit(t *testing.T) {
 }
 
 func TestQueueReportsEachLoss(t *testing.T) {
-	runForLoaders(t, queueLoaders, func(t *testing.T, l loader) {
+	runForLoaders(t, conformanceLoaders, func(t *testing.T, l loader) {
 		agent := newQueueAgent(t).start()
 		client := l.startQueueClient(t, agent, "RETRACE_MAX_QUEUE_SIZE=10").waitForQueue(t)
 
@@ -205,7 +205,7 @@ func TestQueueReportsEachLoss(t *testing.T) {
 }
 
 func TestKillAbortsOnlyTheOpenVisit(t *testing.T) {
-	runForLoaders(t, queueLoaders, func(t *testing.T, l loader) {
+	runForLoaders(t, conformanceLoaders, func(t *testing.T, l loader) {
 		agent := newQueueAgent(t).start()
 		client := l.startQueueClient(t, agent)
 		client.serveVisits(t, 1, nil)
@@ -225,7 +225,7 @@ func TestKillAbortsOnlyTheOpenVisit(t *testing.T) {
 }
 
 func TestKillBeforeTheFirstQueueIsALoss(t *testing.T) {
-	runForLoaders(t, queueLoaders, func(t *testing.T, l loader) {
+	runForLoaders(t, conformanceLoaders, func(t *testing.T, l loader) {
 		agent := newQueueAgent(t).start()
 		agent.Stop()
 		client := l.startQueueClient(t, agent)
@@ -259,7 +259,7 @@ func TestQueueHasSpansOfManyScopes(t *testing.T) {
 }
 
 func TestTriggerResultsOfTheSocket(t *testing.T) {
-	runForLoaders(t, queueLoaders, func(t *testing.T, l loader) {
+	runForLoaders(t, conformanceLoaders, func(t *testing.T, l loader) {
 		agent := newQueueAgent(t).start()
 		client := l.startQueueClient(t, agent, "OTEL_SERVICE_NAME=ledger")
 		ids := map[model.TriggerID]bool{}
@@ -420,5 +420,16 @@ func TestSpanAfterAShutdownSurvivesAKill(t *testing.T) {
 		driver.runCommand(t, command{})
 		require.NoError(t, driver.process.Process.Kill())
 		require.Empty(t, agent.WaitForSpans(2).Drops)
+	})
+}
+
+func TestNodeMapsItsQueueOnlyWithTheAddon(t *testing.T) {
+	testutil.RequireProgram(t, "cc", "install a C compiler")
+	runForLoaders(t, []loader{nodeLoader, newestNodeLoader, nodeWithoutAddonLoader}, func(t *testing.T, l loader) {
+		client := l.startQueueClient(t, newQueueAgent(t).start()).waitForQueue(t)
+		client.serveVisits(t, 1, nil)
+		client.requireNoLoss(t)
+		isMapped := strings.Contains(readFile(t, fmt.Sprintf("/proc/%d/maps", client.process.Process.Pid)), "/queue-")
+		require.Equal(t, l.name != nodeWithoutAddonLoader.name, isMapped)
 	})
 }

@@ -6,12 +6,12 @@
 /** @typedef {import('@opentelemetry/sdk-node').tracing.ReadableSpan} ReadableSpan */
 /** @typedef {import('./protobuf').ProtobufWriter} Writer */
 
-const { ProtobufWriter } = require('./protobuf');
+const { CachedField, ProtobufWriter } = require('./protobuf');
 
 const { hasOwnProperty } = Object.prototype; // In a for-in loop it is faster than Object.keys or Object.hasOwn.
 const MAX_SPAN_BYTES = 4_000_000;
 const MAX_CACHE_SIZE = 1024;
-const MAX_CACHED_BYTES = 256;
+const MAX_CACHED_KEY_LENGTH = 128;
 const HAS_IS_REMOTE_FLAG = 0x100;
 const IS_REMOTE_FLAG = 0x200;
 
@@ -58,39 +58,62 @@ function writeAttributes(writer, field, attributes = {}, droppedCount = 0) {
   if (droppedCount) writer.writeInteger(field + 1, droppedCount);
 }
 
-/** @type {Map<string, {value: unknown, bytes?: Buffer}>} By key: the latest value of a span's attribute, and its encoding once it has recurred. */
+/** @type {Map<string, {key: CachedField, attribute: CachedField}>} By the key of a span's attribute. */
 const latestAttributes = new Map();
+const [latestTraceId, latestParentId, latestName] = [new CachedField(), new CachedField(), new CachedField()];
+
+/** @type {(writer: Writer, cache: CachedField, field: number, text: string) => void} */
+function writeCachedString(writer, cache, field, text) {
+  if (writer.writeCached(cache, text)) return;
+  const offset = writer.size;
+  writer.writeString(field, text);
+  writer.saveCached(cache, text, offset);
+}
+
+/** @type {(writer: Writer, cache: CachedField, field: number, digits: string) => void} */
+function writeCachedHex(writer, cache, field, digits) {
+  if (writer.writeCached(cache, digits)) return;
+  const offset = writer.size;
+  writer.writeHex(field, digits);
+  writer.saveCached(cache, digits, offset);
+}
 
 /**
- * Is writeAttributes, but copies what it has encoded before. Many values are constants, such as a method or a host.
+ * Is writeAttributes, but copies what it has encoded before.
  * @type {(writer: Writer, attributes: Attributes) => void}
  */
 function writeSpanAttributes(writer, attributes) {
   for (const key in attributes) {
     if (!hasOwnProperty.call(attributes, key)) continue;
     const value = attributes[key];
-    const latest = latestAttributes.get(key);
-    const hasRecurred = latest !== undefined && latest.value === value;
-    if (hasRecurred && latest.bytes) {
-      writer.writeRaw(latest.bytes);
-      continue;
-    }
-    const offset = writer.size;
-    writeAttribute(writer, 9, key, value);
-    if (typeof value === 'object' || writer.size - offset > MAX_CACHED_BYTES) continue;
-    if (latest) {
-      latest.value = value;
-      latest.bytes = hasRecurred ? writer.copyBytes(offset) : undefined;
-    } else {
-      if (latestAttributes.size >= MAX_CACHE_SIZE) latestAttributes.clear();
-      latestAttributes.set(key, { value });
+    const latest = latestAttributes.get(key) ?? addKey(key);
+    if (!latest) {
+      writeAttribute(writer, 9, key, value);
+    } else if (!writer.writeCached(latest.attribute, value)) {
+      const offset = writer.size;
+      const start = writer.startMessage(9);
+      writeCachedString(writer, latest.key, 1, key);
+      writeValue(writer, 2, value);
+      writer.endMessage(start);
+      writer.saveCached(latest.attribute, value, offset);
     }
   }
 }
 
+/**
+ * Returns undefined once the cache is full. A service with unique keys would otherwise allocate an entry for each.
+ * @param {string} key
+ */
+function addKey(key) {
+  if (latestAttributes.size >= MAX_CACHE_SIZE || key.length > MAX_CACHED_KEY_LENGTH) return undefined;
+  const latest = { key: new CachedField(), attribute: new CachedField() };
+  latestAttributes.set(key, latest);
+  return latest;
+}
+
 /** @type {(writer: Writer, context: SpanContext) => void} */
 function writeContext(writer, context) {
-  writer.writeHex(1, context.traceId);
+  writeCachedHex(writer, latestTraceId, 1, context.traceId);
   writer.writeHex(2, context.spanId);
   // A link may have a breadcrumb.
   if (context.traceState) writer.writeString(3, (context.traceState.get('retrace') ? context.traceState.unset('retrace') : context.traceState).serialize());
@@ -102,8 +125,8 @@ function writeContext(writer, context) {
  */
 function writeSpan(writer, span) {
   writeContext(writer, span.spanContext());
-  if (span.parentSpanContext) writer.writeHex(4, span.parentSpanContext.spanId);
-  writer.writeString(5, span.name);
+  if (span.parentSpanContext) writeCachedHex(writer, latestParentId, 4, span.parentSpanContext.spanId);
+  writeCachedString(writer, latestName, 5, span.name);
   writer.writeInteger(6, span.kind + 1);
   writer.writeTime(7, span.startTime);
   writer.writeTime(8, span.endTime);

@@ -4,8 +4,17 @@ const [VARINT, FIXED64, LENGTH_DELIMITED, FIXED32] = [0, 1, 2, 5]; // Wire types
 const MAX_HEADER_BYTES = 16; // A tag and one number.
 const MAX_SHORT_STRING_LENGTH = 48; // Up to this length, a loop is faster than a call to native code.
 const INITIAL_BYTES = 32 << 10;
+const MAX_CACHED_BYTES = 256;
 
 class SizeError extends RangeError {}
+
+/** The latest value of a field and its encoding. Many values are constants, and a copy costs less than reading a string. */
+class CachedField {
+  /** @type {unknown} */
+  value = NaN; // It equals no value.
+  byteCount = 0;
+  words = new Int32Array(MAX_CACHED_BYTES / 4);
+}
 
 /** Writes protobuf fields in one pass, into a buffer that grows. A method throws SizeError instead of passing the limit. */
 class ProtobufWriter {
@@ -88,6 +97,38 @@ class ProtobufWriter {
     this.#reserveBytes(bytes.length);
     this.buffer.set(bytes, this.size);
     this.size += bytes.length;
+  }
+
+  /**
+   * Writes the encoding in `cache` if it is that of `value`, and reports whether it was.
+   * @param {CachedField} cache
+   * @param {unknown} value
+   */
+  writeCached(cache, value) {
+    if (cache.value !== value) return false;
+    const { words, byteCount } = cache;
+    this.#reserveBytes(byteCount + 4);
+    const { view, size } = this;
+    for (let offset = 0; offset < byteCount; offset += 4) view.setInt32(size + offset, words[offset >> 2], true);
+    this.size = size + byteCount;
+    return true;
+  }
+
+  /**
+   * Stores the bytes from `start` in `cache` as the encoding of `value`, unless they are many or `value` can change.
+   * @param {CachedField} cache
+   * @param {unknown} value
+   * @param {number} start
+   */
+  saveCached(cache, value, start) {
+    const byteCount = this.size - start;
+    if (byteCount > MAX_CACHED_BYTES || typeof value === 'object') return;
+    this.#reserveBytes(4);
+    const { view } = this;
+    const { words } = cache;
+    for (let offset = 0; offset < byteCount; offset += 4) words[offset >> 2] = view.getInt32(start + offset, true);
+    cache.value = value;
+    cache.byteCount = byteCount;
   }
 
   /**
@@ -186,4 +227,5 @@ class ProtobufWriter {
   }
 }
 
+exports.CachedField = CachedField;
 exports.ProtobufWriter = ProtobufWriter;

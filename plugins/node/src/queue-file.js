@@ -1,7 +1,7 @@
-// The client's end of a named queue of docs/formats/queue.md. Node.js cannot map a file, so each frame is one pwrite.
+// The client's end of a named queue of docs/formats/queue.md. Each frame is one call of mapping.c, or else one pwrite.
 'use strict';
 
-const { closeSync, openSync, readSync, writeSync } = require('node:fs');
+const { closeSync, fstatSync, openSync, readSync, writeSync } = require('node:fs');
 const { computeCrc32 } = require('./crc32');
 const { ProtobufWriter } = require('./protobuf');
 
@@ -40,13 +40,28 @@ function readWord(descriptor, offset) {
   return Math.imul(value, CHECK_MULTIPLIER) === word.readInt32LE(4) ? value : undefined;
 }
 
+/** @typedef {(frame: Buffer, offset: number) => void} CopyFrame */
+
+/**
+ * Returns undefined if the package was built with no compiler, or for another platform.
+ * @param {number} descriptor
+ * @returns {CopyFrame | undefined}
+ */
+function mapFile(descriptor) {
+  try {
+    return require(`./mapping-${process.arch}.node`)(descriptor, fstatSync(descriptor).size);
+  } catch {
+    return undefined;
+  }
+}
+
 /** A circular buffer of frames. */
 class Ring {
   position = 0;
   #offset = 0;
   #freeBytes; // At most the actual number.
 
-  /** @param {{descriptor: number, idBits: number, tailOffset: number, dataOffset: number, capacity: number}} layout */
+  /** @param {{descriptor: number, copyFrame?: CopyFrame, idBits: number, tailOffset: number, dataOffset: number, capacity: number}} layout */
   constructor(layout) {
     this.layout = layout;
     this.#freeBytes = layout.capacity;
@@ -58,7 +73,7 @@ class Ring {
    * @param {ProtobufWriter} frame It has the payload from PAYLOAD_OFFSET.
    */
   writeFrame(kind, { buffer, view, size }) {
-    const { descriptor, idBits, tailOffset, dataOffset, capacity } = this.layout;
+    const { descriptor, copyFrame, idBits, tailOffset, dataOffset, capacity } = this.layout;
     if (size > this.#freeBytes) {
       const tail = readWord(descriptor, tailOffset);
       if (tail !== undefined) this.#freeBytes = capacity - ((this.position - tail) >>> 0);
@@ -67,11 +82,16 @@ class Ring {
     view.setUint32(0, FRAME_MAGIC, true);
     view.setUint32(4, size - RECORD_OFFSET, true);
     view.setUint32(RECORD_OFFSET, (kind << 24) | (size - PAYLOAD_OFFSET), true);
-    view.setInt32(8, computeCrc32(view, RECORD_OFFSET, size) ^ idBits ^ this.position, true);
     const firstSize = Math.min(size, capacity - this.#offset);
-    let writtenBytes = writeSync(descriptor, buffer, 0, firstSize, dataOffset + this.#offset);
-    if (firstSize < size) writtenBytes += writeSync(descriptor, buffer, firstSize, size - firstSize, dataOffset);
-    if (writtenBytes < size) return false; // The agent waits at this frame, which the next one replaces.
+    if (copyFrame && firstSize === size) {
+      view.setInt32(8, idBits ^ this.position, true);
+      copyFrame(buffer, dataOffset + this.#offset);
+    } else {
+      view.setInt32(8, computeCrc32(view, RECORD_OFFSET, size) ^ idBits ^ this.position, true);
+      let writtenBytes = writeSync(descriptor, buffer, 0, firstSize, dataOffset + this.#offset);
+      if (firstSize < size) writtenBytes += writeSync(descriptor, buffer, firstSize, size - firstSize, dataOffset);
+      if (writtenBytes < size) return false; // The agent waits at this frame, which the next one replaces.
+    }
     this.#offset = firstSize < size ? size - firstSize : this.#offset + size;
     this.#freeBytes -= size;
     this.position += size;
@@ -127,7 +147,7 @@ class QueueFile {
       throw error;
     }
     const capacity = header.readUInt32LE(12);
-    const file = { descriptor: this.descriptor, idBits: Number(BigInt.asIntN(32, id)) };
+    const file = { descriptor: this.descriptor, copyFrame: mapFile(this.descriptor), idBits: Number(BigInt.asIntN(32, id)) };
     this.subqueue = new Ring({ ...file, tailOffset: SUBQUEUE_TAIL_OFFSET, dataOffset: SUBQUEUE_OFFSET, capacity });
     this.lane = new Ring({ ...file, tailOffset: LANE_TAIL_OFFSET, dataOffset: SUBQUEUE_OFFSET + capacity, capacity: header.readUInt32LE(16) });
     this.wakeupBytes = Math.min(capacity >> 2, MAX_WAKEUP_BYTES); // What a client writes between two wake-ups.

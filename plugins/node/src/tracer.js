@@ -4,17 +4,19 @@
 
 const { TraceFlags, context: contextApi, isSpanContextValid, trace } = require('@opentelemetry/api');
 const { SUPPRESS_TRACING_KEY } = require('./connection');
+const { createSpanClass } = require('./direct-span');
 const { generateId } = require('./ids');
 const { TRACE_STATE_KEY, isCounted } = require('./visits');
 
 /** @import { Attributes, Context, SpanOptions } from '@opentelemetry/api' */
 /** @import { tracing as sdk } from '@opentelemetry/sdk-node' */
-/** @typedef {Record<string, any>} Private An object of the SDK with its private fields. */
+/** @import { Private, SpanClass } from './direct-span' */
 
 const SAMPLED_ONLY_PROCESSORS = ['BatchSpanProcessor', 'SimpleSpanProcessor'];
 /** @type {Record<string, number | undefined>} */
 const STATIC_DECISIONS = { AlwaysOnSampler: TraceFlags.SAMPLED, AlwaysOffSampler: TraceFlags.NONE };
 const ROOT_INDEX = 4;
+const SAMPLED_FLAG = TraceFlags.SAMPLED;
 
 /**
  * Returns the flags of a span by the index 2 * isRemote + isSampled of its parent, or ROOT_INDEX. Undefined leaves it to the SDK.
@@ -80,19 +82,21 @@ function installTracer(provider, sampler, stockProcessors, processor) {
   if (decisions.every((flags) => flags === undefined)) return;
   const allProcessors = provider._activeSpanProcessor._spanProcessors;
   const processorCount = allProcessors.length;
-  const spanProcessor = { onStart() {}, onEnd: (/** @type {sdk.Span} */ span) => processor.onEnd(span) };
-  /** @type {(new (options: object) => Private) | undefined} The SDK does not export it, so its first span supplies it. */
+  const spanProcessor = { onEnd: (/** @type {sdk.Span} */ span) => processor.onEnd(span) };
+  /** @type {SpanClass | undefined} The SDK does not export its class, so its first span supplies that. */
   let SpanClass;
+  let hasSeenSdkSpan = false;
 
   /** @param {Private} tracer */
   function wrapTracer(tracer) {
     if (Object.hasOwn(tracer, 'startSpan') || !hasDefaultBehavior(tracer)) return;
     const { _sampler: recordingSampler, _spanLimits: spanLimits, instrumentationScope: scope } = tracer;
+    const shared = { resource: tracer._resource, scope, spanLimits, spanProcessor };
 
     /** @type {(name: string, options: SpanOptions, context: Context) => Private} */
     function startSdkSpan(name, options, context) {
       const span = Object.getPrototypeOf(tracer).startSpan.call(tracer, name, options, context);
-      if (isCounted(span) && span.constructor.name === 'SpanImpl') SpanClass = span.constructor;
+      if (isCounted(span) && !hasSeenSdkSpan) [SpanClass, hasSeenSdkSpan] = [createSpanClass(span), true];
       return span;
     }
 
@@ -105,7 +109,7 @@ function installTracer(provider, sampler, stockProcessors, processor) {
       const parentSpan = options.root ? undefined : trace.getSpan(context);
       let parent = parentSpan?.spanContext();
       if (parentSpan && parent && !isCounted(parentSpan) && !isSpanContextValid(parent)) parent = undefined;
-      const traceFlags = decisions[parent ? (parent.isRemote ? 2 : 0) + (parent.traceFlags & TraceFlags.SAMPLED) : ROOT_INDEX];
+      const traceFlags = decisions[parent ? (parent.isRemote ? 2 : 0) + (parent.traceFlags & SAMPLED_FLAG) : ROOT_INDEX];
       if (traceFlags === undefined) return startSdkSpan(name, options, context);
       const attributes = { ...options.attributes };
       const count = countPlainAttributes(attributes);
@@ -114,11 +118,12 @@ function installTracer(provider, sampler, stockProcessors, processor) {
       const traceState = parent?.traceState?.unset(TRACE_STATE_KEY);
       const spanContext = { traceId: parent?.traceId ?? generateId(32), spanId: generateId(), traceFlags, traceState };
       const { kind = 0, startTime } = options;
-      const span = new SpanClass({ resource: tracer._resource, scope, context, spanContext, name, kind, parentSpanContext: parent, startTime, spanProcessor, spanLimits });
+      const span = new SpanClass(shared, spanContext, parent, name, kind, startTime);
       if (count <= spanLimits.attributeCountLimit && count < Infinity) {
         span.attributes = attributes;
         span._attributesCount = count;
       } else {
+        span.attributes = {};
         for (const [key, value] of Object.entries(attributes)) span.setAttribute(key, Array.isArray(value) ? [...value] : value);
       }
       processor.onStart(span, context);
