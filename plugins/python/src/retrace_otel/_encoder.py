@@ -106,6 +106,7 @@ def encode_attributes(tag: bytes, attributes: Mapping[str, object] | None) -> by
 
 # By key: the latest value of a span's attribute and its encoding. Many are constants, such as a method or a host.
 _latest_attributes: dict[str, tuple[object, bytes]] = {}
+_NO_ATTRIBUTE = object(), b""
 _key_fields: dict[str, bytes] = {}
 _encoded_names: dict[str, bytes] = {}
 
@@ -189,8 +190,8 @@ def encode_span(span: Any) -> bytes:
             _append_rare_fields(parts, span)
         attributes = attributes.copy()
     for key, value in attributes.items():
-        latest = _latest_attributes.get(key)
-        parts.append(latest[1] if latest and latest[0] is value else _encode_span_attribute(key, value))
+        latest_value, encoded = _latest_attributes.get(key, _NO_ATTRIBUTE)
+        parts.append(encoded if latest_value is value else _encode_span_attribute(key, value))
     if status._status_code is _UNSET:
         parts.append(_UNSET_STATUS)
     else:

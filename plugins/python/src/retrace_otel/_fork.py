@@ -1,10 +1,13 @@
 """Resets the plug-in in a child process, also if a server such as uWSGI forks without running Python's hooks."""
 
+import mmap
 import os
 import sys
 import threading
 import time
 from collections.abc import Callable
+
+_MADV_WIPEONFORK = 18  # The module mmap has no name for it.
 
 _handlers: list[Callable[[], None]] = []
 _locks: dict[int, threading.Lock] = {}  # By process ID, because a parent's lock may be held at the fork.
@@ -24,6 +27,22 @@ def is_uwsgi_parent() -> bool:
 _handled_process_id = 0 if is_uwsgi_parent() else _initial_process_id
 
 
+def _create_fork_flag() -> tuple[mmap.mmap, bool]:
+    """Return a page that the kernel clears in a forked child, and whether it does."""
+    page = mmap.mmap(-1, mmap.PAGESIZE, mmap.MAP_PRIVATE)
+    if sys.platform != "linux":
+        return page, False
+    try:
+        page.madvise(_MADV_WIPEONFORK)
+    except OSError:  # Linux before 4.14, or a sandbox.
+        return page, False
+    return page, True
+
+
+# While its first byte is set, detect_fork has nothing to do. Reading it costs a tenth of os.getpid().
+handled_flag, _is_flag_cleared_by_fork = _create_fork_flag()
+
+
 def register_fork_handler(handler: Callable[[], None]) -> None:
     _handlers.append(handler)
 
@@ -35,7 +54,9 @@ def has_unhandled_fork() -> bool:
 def detect_fork() -> None:
     """Run the handlers, unless they have run in this process."""
     global _handled_process_id
-    if os.getpid() != _handled_process_id and not is_uwsgi_parent():
+    if not has_unhandled_fork():
+        handled_flag[0] = _is_flag_cleared_by_fork
+    elif not is_uwsgi_parent():
         with _locks.setdefault(os.getpid(), threading.Lock()):
             if has_unhandled_fork():
                 for handler in _handlers:
@@ -51,6 +72,7 @@ def block_in_child(process_id: int) -> None:
 
 def _detect_fork_unless_patched() -> None:
     """gevent resets its event loop only after these hooks, so the first span starts the greenlets."""
+    handled_flag[0] = False  # An emulator may accept the advice and ignore it.
     monkey = sys.modules.get("gevent.monkey")
     if not (monkey and monkey.is_module_patched("threading")):
         detect_fork()

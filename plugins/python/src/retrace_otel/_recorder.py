@@ -75,7 +75,7 @@ class Recorder:
         self._max_item_count = agent.max_queue_size or _DEFAULT_MAX_ITEM_COUNT
         self._max_bytes = max(_DEFAULT_MAX_BYTES, agent.max_queue_size * _BYTES_PER_CONFIGURED_ITEM)
         self._byte_count = 0  # Of the backlog, and of the items that were taken but not released.
-        self._sources: dict[tuple[int, int], Source] = {}
+        self._sources: dict[int, Source] = {}  # By the identity of the scope.
         self._presence = Presence(agent.socket_path)
         self._file: QueueFile | None = None
         self._wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()  # Unlike an Event, it is reentrant.
@@ -91,8 +91,9 @@ class Recorder:
     def add_span(self, span: ReadableSpan) -> None:
         """Record or drop `span`. The end of its visit counts it either way. The caller holds `lock`."""
         try:
-            key = id(span._resource), id(span._instrumentation_scope)
-            source = self._sources.get(key) or self._add_source(key, span)
+            source = self._sources.get(id(span._instrumentation_scope))
+            if source is None or source.origins[0] is not span._resource:
+                source = self._add_source(span)
             if self._run_write(self._write_span, source, encode_span(span)) is False:
                 limits = f"RETRACE_MAX_QUEUE_SIZE={self._max_item_count} items or {self._max_bytes} bytes"
                 self._warning = f"dropped spans: its backlog has {limits}"
@@ -200,10 +201,10 @@ class Recorder:
         self._presence.close()
         self.visit_stream.close()
 
-    def _add_source(self, key: tuple[int, int], span: ReadableSpan) -> Source:
+    def _add_source(self, span: ReadableSpan) -> Source:
         if len(self._sources) >= _MAX_SOURCE_COUNT:
             self._sources.clear()
-        source = self._sources[key] = Source(span.resource, span.instrumentation_scope)
+        source = self._sources[id(span.instrumentation_scope)] = Source(span.resource, span.instrumentation_scope)
         return source
 
     def _run_write(self, write: Callable[[Any, Any], object], first: object, second: object) -> object:

@@ -21,7 +21,7 @@ from opentelemetry.sdk.util import BoundedList
 from opentelemetry.trace import DEFAULT_TRACE_STATE, SpanContext, SpanKind, Status, TraceFlags
 from opentelemetry.trace.propagation import _SPAN_KEY
 
-from retrace_otel._fork import detect_fork
+from retrace_otel._fork import detect_fork, handled_flag
 from retrace_otel._sampler import RecordingSampler
 from retrace_otel._visits import TRACE_STATE_KEY, VisitProcessor
 
@@ -29,7 +29,6 @@ _IMMUTABLE_TYPES = frozenset((str, bool, int, float))
 _SAMPLED_ONLY_PROCESSORS = (export.BatchSpanProcessor, export.SimpleSpanProcessor)
 _SAMPLED_FLAG = TraceFlags.SAMPLED
 _RANDOM_FLAG: int = getattr(TraceFlags, "RANDOM_TRACE_ID", 0)  # An earlier SDK neither sets nor inherits it.
-_FLAGS = [TraceFlags(value) for value in range(4)]
 _UNSET_STATUS = Status()
 _NO_LIMIT = 2**31
 
@@ -52,10 +51,18 @@ class _TracerPlan:
         self.max_attribute_count = _NO_LIMIT if limits.max_span_attributes is None else limits.max_span_attributes
         if limits.max_span_attribute_length is not None:
             self.max_attribute_count = -1
-        # By the index 2 * is_remote + is_sampled of the parent, and last for a root. None leaves the span to the SDK.
-        self.decisions = [flag if self._is_unused(flag) else None for flag in self._list_decisions()]
+        # Of a span, by the low 2 flags of its parent plus 4 if that is remote, and last for a root.
+        # None leaves the span to the SDK.
+        *by_parent, for_root = self._list_decisions()
+        self.flags = [self._select_flags(by_parent[index >> 2 << 1 | index & 1], index) for index in range(8)]
+        self.flags.append(self._select_flags(for_root, _RANDOM_FLAG))
+
+    def _select_flags(self, decision: int | None, inherited_flags: int) -> TraceFlags | None:
+        is_direct = decision is not None and self._is_unused(decision)
+        return TraceFlags((decision or 0) | inherited_flags & _RANDOM_FLAG) if is_direct else None
 
     def _list_decisions(self) -> list[int | None]:
+        """Return the sampled flag by the index 2 * is_remote + is_sampled of the parent, and last for a root."""
         delegate: Any = self.sampler.delegate if isinstance(self.sampler, RecordingSampler) else None
         if getattr(type(delegate), "should_sample", None) is not ParentBased.should_sample:
             return [_read_decision(delegate)] * 5
@@ -63,7 +70,7 @@ class _TracerPlan:
         samplers += delegate._remote_parent_not_sampled, delegate._remote_parent_sampled, delegate._root
         return list(map(_read_decision, samplers))
 
-    def _is_unused(self, flag: int | None) -> bool:
+    def _is_unused(self, flag: int) -> bool:
         """Report whether only the plug-in would see a span with this sampled flag."""
         metrics = getattr(self.tracer, "_tracer_metrics", None)
         has_metrics = metrics is not None and not type(metrics).__name__.startswith("NoOp")
@@ -118,15 +125,15 @@ class DirectSpan(Span):
             self.set_attribute(key, value)
 
     def end(self, end_time: int | None = None) -> None:
-        detect_fork()  # A child must not write to the queue of its parent.
+        if not handled_flag[0]:  # A child must not write to the queue of its parent.
+            detect_fork()
         processor = self._plan.processor
         with processor.lock:
-            if has_ended := self._end_time is not None:
-                ended_visit = None
-            else:
+            if is_open := self._end_time is None:
                 self._end_time = time_ns() if end_time is None else end_time
-                ended_visit = processor.end_span(self, type(self._attributes) is not dict)
-        if has_ended:
+                if not (ended_visit := processor.end_span(self, type(self._attributes) is not dict)):
+                    return
+        if not is_open:
             Span.end(self)  # It logs a warning.
         elif ended_visit:
             processor.finish_visit(ended_visit)
@@ -177,14 +184,14 @@ def install_tracer(provider: TracerProvider, processor: VisitProcessor) -> None:
             plan = find_plan(tracer)
         parent_span: Any = (get_current() if context is None else context).get(_SPAN_KEY)
         parent: Any
-        if type(parent_span) is DirectSpan:
+        if is_local := type(parent_span) is DirectSpan:
             parent = parent_span._context
         else:
             parent = trace.get_current_span(context).get_span_context()
         flags = None
-        if plan and type(parent) is SpanContext and not links and type(kind) is SpanKind:
+        if plan and not links and type(kind) is SpanKind and (is_local or type(parent) is SpanContext):
             trace_id, _, is_remote, parent_flags, trace_state, has_parent = parent
-            flags = plan.decisions[2 * bool(is_remote) + (parent_flags & _SAMPLED_FLAG) if has_parent else -1]
+            flags = plan.flags[(parent_flags & 3) + (4 if is_remote else 0) if has_parent else -1]
         config = fields.get("_tracer_config")
         if plan is None or flags is None or (config and not config.is_enabled) or (options and any(options.values())):
             arguments = name, context, kind, attributes, links, start_time, record_exception, set_status_on_exception
@@ -192,11 +199,8 @@ def install_tracer(provider: TracerProvider, processor: VisitProcessor) -> None:
 
         if not has_parent:
             parent, trace_id, trace_state = None, plan.id_generator.generate_trace_id(), DEFAULT_TRACE_STATE
-            flags |= _RANDOM_FLAG
-        else:
-            flags |= parent_flags & _RANDOM_FLAG
-            if type(parent_span) is not DirectSpan and TRACE_STATE_KEY in trace_state:
-                trace_state = trace_state.delete(TRACE_STATE_KEY)
+        elif not is_local and TRACE_STATE_KEY in trace_state:
+            trace_state = trace_state.delete(TRACE_STATE_KEY)
         span_id = getrandbits(64) or 1
         span: Any = create_span(DirectSpan)
         span._plan = plan
@@ -204,10 +208,10 @@ def install_tracer(provider: TracerProvider, processor: VisitProcessor) -> None:
         span._name = name
         span._kind = kind
         span._parent = parent
-        span._context = create_tuple(SpanContext, (trace_id, span_id, False, _FLAGS[flags], trace_state, True))
+        span._context = create_tuple(SpanContext, (trace_id, span_id, False, flags, trace_state, True))
         span._resource = fields["resource"]
         span._instrumentation_scope = fields["_instrumentation_scope"]
-        span._attributes = values = dict(attributes) if attributes else {}
+        span._attributes = values = {**attributes} if attributes else {}
         if (
             len(values) > plan.max_attribute_count
             or not _IMMUTABLE_TYPES.issuperset(map(type, values.values()))

@@ -8,17 +8,16 @@ from typing import Any
 
 from opentelemetry.context import Context
 from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
-from opentelemetry.trace import Link, SpanContext, SpanKind
+from opentelemetry.trace import Link, SpanContext
 
 from retrace_otel._agent import FLUSH_TIMEOUT_S
 from retrace_otel._exporter import Exporter
-from retrace_otel._fork import detect_fork, register_fork_handler
+from retrace_otel._fork import detect_fork, handled_flag, register_fork_handler
 from retrace_otel._inherited import InheritedVisits
 
 TRACE_STATE_KEY = "retrace"
-INTERNAL, SERVER, CLIENT, PRODUCER, CONSUMER = range(1, 6)  # OTLP span kinds.
+INTERNAL, SERVER, CLIENT, PRODUCER, CONSUMER = range(1, 6)  # OTLP span kinds, which are the API's plus 1.
 
-_KINDS = (None, SpanKind.INTERNAL, SpanKind.SERVER, SpanKind.CLIENT, SpanKind.PRODUCER, SpanKind.CONSUMER)
 # A span shares its SpanContext object with its ended copy and its children, so the state is in that object's
 # __dict__ and is freed with it.
 _STATE_KEY = "_retrace_state"
@@ -82,6 +81,10 @@ class _Visit:
 class _SpanState:
     """Most spans keep the defaults, which cost nothing as attributes of the class."""
 
+    visit: _Visit
+    kind: int
+    ancestor: "_SpanState | None"  # The nearest one in the visit that is not internal.
+    is_open: bool
     call_id = span_id = ""  # Of the latest injection.
     sent_call_id = ""  # Of the latest request that an observed client has sent.
     request_count = marker_count = 0
@@ -89,12 +92,6 @@ class _SpanState:
     is_overwritten = False  # A descendant has overwritten the injection of call_id.
     is_pika_publish = False
     initial_links: Sequence[Link] = ()  # Before the SDK's limit, until the span ends.
-
-    def __init__(self, visit: _Visit, kind: int, ancestor: "_SpanState | None") -> None:
-        self.visit = visit
-        self.kind = kind
-        self.ancestor = ancestor  # The nearest one in the visit that is not internal.
-        self.is_open = True
 
     def __reduce__(self) -> tuple[type[None], tuple[()]]:
         return type(None), ()  # A pickled SpanContext is a remote one.
@@ -160,14 +157,14 @@ class VisitProcessor(SpanProcessor):
         self.start_span(span, sampled_links.__dict__.pop("links", ()))
 
     def start_span(self, span: Any, links: Sequence[Link]) -> None:
-        detect_fork()
-        context, parent, kind = span._context, span._parent, _KINDS.index(span._kind)
+        if not handled_flag[0]:
+            detect_fork()
+        context, parent, kind, lock = span._context, span._parent, span._kind._value_ + 1, self.lock
         parent_state: _SpanState | None = parent.__dict__.get(_STATE_KEY) if parent else None
-        with self.lock:
-            if parent_state and parent_state.visit.open_count and parent_state.visit.lock is self.lock:
-                visit = parent_state.visit
+        with lock:
+            if parent_state and (visit := parent_state.visit).open_count and visit.lock is lock:
                 ancestor = parent_state.ancestor if parent_state.kind == INTERNAL else parent_state
-                if ancestor and ancestor.is_open and kind != INTERNAL:
+                if kind != INTERNAL and ancestor and ancestor.is_open:
                     ancestor.is_covered = True
             else:
                 visit, ancestor = self._start_visit(context, f"{context.span_id:016x}", parent, kind), None
@@ -177,13 +174,16 @@ class VisitProcessor(SpanProcessor):
                 elif self._exporter.parent_visits and not self._exporter.is_attachment_confirmed:
                     self._exporter.parent_visits.put_record(visit.fields, visit.breadcrumb)
             visit.open_count += 1
-            if parent and parent_state and kind != INTERNAL:
+            if kind != INTERNAL and parent_state:
                 self._acknowledge_local_producer(parent, parent_state)
-        state = context.__dict__[_STATE_KEY] = _SpanState(visit, kind, ancestor)
+        state = context.__dict__[_STATE_KEY] = _SpanState()  # A constructor would cost a call.
+        state.visit, state.kind, state.ancestor, state.is_open = visit, kind, ancestor, True
         if recent_spans.is_enabled:  # An earlier processor may export its copy before on_end.
             recent_spans.add_span(context)
         if links:
             state.initial_links = links
+        if kind <= SERVER:
+            return
         if kind == CONSUMER:
             _track_added_links(span, state)
         elif kind == PRODUCER and (scope := span.instrumentation_scope):

@@ -12,8 +12,11 @@ import io.opentelemetry.sdk.trace.data.EventData;
 import io.opentelemetry.sdk.trace.data.LinkData;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.BiConsumer;
 
@@ -29,19 +32,49 @@ final class Encoder {
   private static final int HAS_IS_REMOTE_FLAG = 0x100;
   private static final int IS_REMOTE_FLAG = 0x200;
   private static final int TRACE_ID_OFFSET = Records.SPAN_OFFSET + 2; // After its tag and length.
-  private static final int CACHE_SIZE = 128; // A power of two.
+  private static final int MAX_CACHE_SIZE = 256;
   private static final int MAX_CACHED_BYTES = 256;
 
   /** The latest value of a span's attribute. Many are constants, such as a method or a host. */
   private static final class LatestAttribute {
-    String key;
+    final byte[] keyBytes;
     Object value;
     byte[] encoding; // Null until the value has recurred.
+
+    LatestAttribute(String key) {
+      keyBytes = key.getBytes(StandardCharsets.UTF_8);
+    }
+  }
+
+  /** The latest value of an ID field. Consecutive spans often share their trace and parent. */
+  private final class LatestId {
+    private final byte[] encoding = new byte[2 + 16];
+    private String digits;
+    private int byteCount;
+
+    void writeId(int field, String id) {
+      if (id == digits) { // Spans share the object too.
+        writer.writeRaw(encoding, 0, byteCount);
+        return;
+      }
+      int offset = writer.size;
+      writer.writeHex(field, id);
+      byteCount = writer.size - offset;
+      if (byteCount <= encoding.length) {
+        System.arraycopy(writer.buffer, offset, encoding, 0, byteCount);
+      }
+      digits = byteCount <= encoding.length ? id : null;
+    }
   }
 
   final ProtobufWriter writer = new ProtobufWriter(MAX_SPAN_BYTES);
+  // Of the previous span. Comparing their identities costs less than the hash of a scope.
+  InstrumentationScopeInfo latestScope;
+  Source latestSource;
 
-  private final LatestAttribute[] latestAttributes = new LatestAttribute[CACHE_SIZE];
+  private final Map<String, LatestAttribute> latestAttributes = new HashMap<>();
+  private final LatestId latestTraceId = new LatestId();
+  private final LatestId latestParentId = new LatestId();
   private final BiConsumer<AttributeKey<?>, Object> spanAttributeWriter = this::writeSpanAttribute;
 
   /** Leaves a span record in {@link #writer}, except for its header and its source. */
@@ -73,7 +106,7 @@ final class Encoder {
     SpanContext parent = span.getParentSpanContext();
     writeContext(span.getSpanContext());
     if (parent.isValid()) {
-      writer.writeHex(4, parent.getSpanId());
+      latestParentId.writeId(4, parent.getSpanId());
     }
     writer.writeString(5, span.getName());
     writer.writeInteger(6, span.getKind().ordinal() + 1);
@@ -100,22 +133,27 @@ final class Encoder {
 
   private void writeSpanAttribute(AttributeKey<?> attributeKey, Object value) {
     String key = attributeKey.getKey();
-    int index = key.hashCode() & CACHE_SIZE - 1;
-    LatestAttribute latest = latestAttributes[index];
+    LatestAttribute latest = latestAttributes.get(key);
     if (latest == null) {
-      latest = latestAttributes[index] = new LatestAttribute();
+      if (latestAttributes.size() >= MAX_CACHE_SIZE || key.length() > MAX_CACHED_BYTES) {
+        writeKeyValue(9, key, value);
+        return;
+      }
+      latest = new LatestAttribute(key);
+      latestAttributes.put(key, latest);
     }
-    boolean isSameValue =
+    boolean hasRecurred =
         value == latest.value || value instanceof Long && value.equals(latest.value);
-    boolean hasRecurred = isSameValue && key.equals(latest.key);
     if (hasRecurred && latest.encoding != null) {
       writer.writeRaw(latest.encoding, 0, latest.encoding.length);
       return;
     }
     int offset = writer.size;
-    writeKeyValue(9, key, value);
+    int start = writer.startMessage(9);
+    writer.writeByteArray(1, latest.keyBytes);
+    writeValue(2, value);
+    writer.endMessage(start);
     if (writer.size - offset <= MAX_CACHED_BYTES && !(value instanceof List)) { // It may change.
-      latest.key = key;
       latest.value = value;
       latest.encoding = hasRecurred ? Arrays.copyOfRange(writer.buffer, offset, writer.size) : null;
     }
@@ -138,7 +176,7 @@ final class Encoder {
   }
 
   private void writeContext(SpanContext context) {
-    writer.writeHex(1, context.getTraceId());
+    latestTraceId.writeId(1, context.getTraceId());
     writer.writeHex(2, context.getSpanId());
     if (!context.getTraceState().isEmpty()) {
       StringJoiner members = new StringJoiner(",");

@@ -1,6 +1,8 @@
 package com.dalmorapay.retrace;
 
 import java.nio.BufferOverflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -14,12 +16,14 @@ final class ProtobufWriter {
   private static final int LENGTH_DELIMITED = 2;
   private static final int FIXED32 = 5;
   private static final int MAX_HEADER_BYTES = 16; // A tag and one number.
+  private static final int MAX_SHORT_STRING_LENGTH = 127; // Its length has one byte.
   private static final int INITIAL_BYTES = 1024;
 
   byte[] buffer = new byte[INITIAL_BYTES];
   int size;
 
   private final int maxBytes;
+  private ByteBuffer view = ByteBuffer.wrap(buffer).order(ByteOrder.LITTLE_ENDIAN);
 
   ProtobufWriter(int maxBytes) {
     this.maxBytes = maxBytes;
@@ -58,7 +62,27 @@ final class ProtobufWriter {
     if (text.length() > maxBytes) {
       throw new BufferOverflowException();
     }
-    writeByteArray(field, text.getBytes(StandardCharsets.UTF_8));
+    if (text.length() > MAX_SHORT_STRING_LENGTH || !writeShortAscii(field, text)) {
+      writeByteArray(field, text.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  /** Allocates nothing. It writes nothing and returns false unless {@code text} is ASCII. */
+  private boolean writeShortAscii(int field, String text) {
+    final int initialSize = size;
+    int length = text.length();
+    writeTag(field, LENGTH_DELIMITED, length);
+    byte[] bytes = buffer;
+    int start = size + 1;
+    int codeUnion = 0;
+    for (int index = 0; index < length; index++) {
+      char code = text.charAt(index);
+      codeUnion |= code;
+      bytes[start + index] = (byte) code;
+    }
+    bytes[size] = (byte) length;
+    size = codeUnion < 0x80 ? start + length : initialSize;
+    return codeUnion < 0x80;
   }
 
   void writeByteArray(int field, byte[] bytes) {
@@ -109,9 +133,7 @@ final class ProtobufWriter {
   /** Writes a fixed-size field. {@code byteCount} is 4 or 8. */
   void writeFixed(int field, long value, int byteCount) {
     writeTag(field, byteCount == Long.BYTES ? FIXED64 : FIXED32, 0);
-    for (int index = 0; index < byteCount; index++) {
-      buffer[size + index] = (byte) (value >> 8 * index);
-    }
+    view.putLong(size, value); // MAX_HEADER_BYTES has space for all 8.
     size += byteCount;
   }
 
@@ -137,6 +159,8 @@ final class ProtobufWriter {
     if (minBytes > maxBytes) {
       throw new BufferOverflowException();
     }
-    buffer = Arrays.copyOf(buffer, (int) Math.min(2 * minBytes, maxBytes));
+    byte[] larger = Arrays.copyOf(buffer, (int) Math.min(2 * minBytes, maxBytes));
+    view = ByteBuffer.wrap(larger).order(ByteOrder.LITTLE_ENDIAN);
+    buffer = larger;
   }
 }

@@ -246,13 +246,17 @@ final class Recorder {
 
   private Source findSource(SpanData span, Encoder encoder) {
     InstrumentationScopeInfo scope = span.getInstrumentationScopeInfo();
-    Source source = sources.get(scope);
+    Source source = scope == encoder.latestScope ? encoder.latestSource : sources.get(scope);
     if (source == null || source.origin != span.getResource()) {
       if (sources.size() >= MAX_SOURCE_COUNT) {
         sources.clear();
       }
       source = encoder.encodeSource(span.getResource(), scope);
       sources.put(scope, source);
+    }
+    if (source != encoder.latestSource) {
+      encoder.latestScope = scope;
+      encoder.latestSource = source;
     }
     return source;
   }
