@@ -5,8 +5,7 @@ varint, 1 for 8 bytes, 2 for a length and 5 for 4 bytes.
 """
 
 import struct
-from collections.abc import Callable, Mapping, Sequence
-from importlib import import_module
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from opentelemetry.sdk.trace import ReadableSpan
@@ -150,8 +149,8 @@ def _encode_ids(context: SpanContext) -> bytes:
     return _pack_ids(b"\x0a\x10", context.trace_id.to_bytes(16, "big"), b"\x12\x08", context.span_id)
 
 
-def _encode_rare_fields(span: ReadableSpan) -> bytes:
-    parts = [_encode_count(b"\x50", span.dropped_attributes)]
+def _append_rare_fields(parts: list[bytes], span: ReadableSpan) -> None:
+    parts.append(_encode_count(b"\x50", span.dropped_attributes))
     for event in span.events:
         fields = b"\x09" + event.timestamp.to_bytes(8, "little") + _encode_text(b"\x12", event.name)
         fields += encode_attributes(b"\x1a", event.attributes) + _encode_count(b"\x20", event.dropped_attributes)
@@ -163,53 +162,42 @@ def _encode_rare_fields(span: ReadableSpan) -> bytes:
         fields += _encode_count(b"\x28", link.dropped_attributes) + b"\x35" + flags.to_bytes(4, "little")
         parts.append(encode_field(b"\x6a", fields))
     parts.append(_encode_count(b"\x70", span.dropped_links))
-    return b"".join(parts)
-
-
-def encode_common_fields(
-    context: Any, parent: Any, kind: int, name: str, start_time: int, end_time: int, attributes: dict[str, object]
-) -> bytes:
-    """Return the fields that every span has, with the trace ID first. The package retrace-otel-speedups has it in C."""
-    trace_id, flags = context[0].to_bytes(16, "big"), _HAS_IS_REMOTE_FLAG
-    if parent is None:
-        ids = _pack_ids(b"\x0a\x10", trace_id, b"\x12\x08", context[1])
-    else:
-        ids = _pack_ids_with_parent(b"\x0a\x10", trace_id, b"\x12\x08", context[1], b"\x22\x08", parent[1])
-        if parent[2]:
-            flags |= _IS_REMOTE_FLAG
-    parts = [
-        ids,
-        _pack_fixed_fields(0x30, kind, 0x39, start_time, 0x41, end_time, b"\x85\x01", flags),
-        _encoded_names.get(name) or _add_name(name),
-    ]
-    for key, value in attributes.items():
-        latest_value, encoded = _latest_attributes.get(key, _NO_ATTRIBUTE)
-        parts.append(encoded if latest_value is value else _encode_span_attribute(key, value))
-    return b"".join(parts)
-
-
-try:
-    _encode_first: Callable[..., bytes | None] = import_module("retrace_otel_speedups").encode_common_fields
-except ImportError:
-    _encode_first = encode_common_fields
 
 
 def encode_span(span: Any) -> bytes:
     """Return the fields of a ReadableSpan, with the trace ID first. Its private attributes save a call each."""
-    context, attributes, status = span._context, span._attributes, span._status
-    other_fields = _UNSET_STATUS
-    if status._status_code is not _UNSET:
-        fields = _encode_text(b"\x12", status.description) + _encode_count(b"\x18", status.status_code.value)
-        other_fields = encode_field(b"\x7a", fields)
-    if context[4]._dict:
-        other_fields += _encode_text(b"\x1a", context.trace_state.to_header())
+    trace_id, span_id, _, _, trace_state, _ = span._context
+    parent, attributes, status = span._parent, span._attributes, span._status
+    flags = _HAS_IS_REMOTE_FLAG
+    if parent is None:
+        ids = _pack_ids(b"\x0a\x10", trace_id.to_bytes(16, "big"), b"\x12\x08", span_id)
+    else:
+        ids = _pack_ids_with_parent(
+            b"\x0a\x10", trace_id.to_bytes(16, "big"), b"\x12\x08", span_id, b"\x22\x08", parent[1]
+        )
+        if parent[2]:
+            flags |= _IS_REMOTE_FLAG
+    kind = span._kind._value_ + 1
+    parts = [
+        ids,
+        _pack_fixed_fields(0x30, kind, 0x39, span._start_time, 0x41, span._end_time, b"\x85\x01", flags),
+        _encoded_names.get(span._name) or _add_name(span._name),
+    ]
+    if trace_state._dict:
+        parts.append(_encode_text(b"\x1a", trace_state.to_header()))
     if type(attributes) is not dict:  # Only a DirectSpan with no event and no link has a dict.
         if attributes.dropped or span._events or span._links or span._events.dropped or span._links.dropped:
-            other_fields += _encode_rare_fields(span)
-        attributes = {**attributes.copy()}
-    arguments = context, span._parent, span._kind._value_ + 1, span._name, span._start_time, span._end_time, attributes
-    encoded = (_encode_first(*arguments) or encode_common_fields(*arguments)) + other_fields
-    if len(encoded) > MAX_SPAN_BYTES:
+            _append_rare_fields(parts, span)
+        attributes = attributes.copy()
+    for key, value in attributes.items():
+        latest_value, encoded = _latest_attributes.get(key, _NO_ATTRIBUTE)
+        parts.append(encoded if latest_value is value else _encode_span_attribute(key, value))
+    if status._status_code is _UNSET:
+        parts.append(_UNSET_STATUS)
+    else:
+        fields = _encode_text(b"\x12", status.description) + _encode_count(b"\x18", status.status_code.value)
+        parts.append(encode_field(b"\x7a", fields))
+    if len(encoded := b"".join(parts)) > MAX_SPAN_BYTES:
         raise SpanSizeError
     return encoded
 
