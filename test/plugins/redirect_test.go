@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,9 +16,14 @@ import (
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
-// countRedirectedCalls runs program with a URL for each of paths, and returns the counts of its calls. The path /N is redirected N times.
+// countRedirectedCalls runs program with a URL for each of paths, and returns the counts of its calls. The path /N is redirected N times,
+// and every other request for /retry gets no response.
 func countRedirectedCalls(t *testing.T, l loader, program string, paths ...string) (callCount, markerCount int) {
+	var retryRequestCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/retry" && retryRequestCount.Add(1)%2 == 1 {
+			panic(http.ErrAbortHandler)
+		}
 		if redirectCount, _ := strconv.Atoi(request.URL.Path[1:]); redirectCount > 0 {
 			http.Redirect(writer, request, "/"+strconv.Itoa(redirectCount-1), http.StatusTemporaryRedirect)
 		}
@@ -80,21 +86,30 @@ func TestPythonRedirectThroughAProxyExpectsNoCalleeAtADeclaredDestination(t *tes
 }
 
 func TestJavaRedirectExpectsACalleeForEachRequest(t *testing.T) {
-	const clientCount = 4
-	runForLoaders(t, []loader{javaAgentLoader, selectJava("2.0.0", "1.37.0")}, func(t *testing.T, l loader) {
-		callCount, markerCount := countRedirectedCalls(t, l, "driver.Redirect", "/0", "/2")
-		require.Equal(t, 2*clientCount, callCount)
-		require.Equal(t, 3*clientCount, markerCount)
+	const clientCount, retryingClientCount = 6, 2
+	b3Loader := javaAgentLoader
+	b3Loader.name, b3Loader.variables = "java_agent_b3", []string{"OTEL_PROPAGATORS=b3"}
+	runForLoaders(t, []loader{javaAgentLoader, selectJava("2.0.0", "1.37.0"), b3Loader}, func(t *testing.T, l loader) {
+		callCount, markerCount := countRedirectedCalls(t, l, "driver.Redirect", "/0", "/2", "/retry")
+		require.Equal(t, 2*clientCount+retryingClientCount, callCount)
+		require.Equal(t, 3*clientCount+2*retryingClientCount, markerCount)
 	})
 }
 
+func TestRedirectOfAURLConnectionWithNoJavaAgentExpectsTwoCallees(t *testing.T) {
+	t.Parallel()
+	callCount, markerCount := countRedirectedCalls(t, javaSDKLoader, "driver.ManualRedirect", "/0", "/1")
+	require.Equal(t, 2, callCount)
+	require.Equal(t, 2, markerCount)
+}
+
 func TestRedirectWithNoJavaAgentExpectsACalleeForEachRequest(t *testing.T) {
-	paths := []string{"/1"}
+	paths := []string{"/2"}
 	if isControl := testutil.StartKnownIssue(t); isControl {
-		paths = []string{"/0", "/0"}
+		paths = []string{"/0", "/0", "/0"}
 	}
 	callCount, markerCount := countRedirectedCalls(t, javaSDKLoader, "driver.ManualRedirect", paths...)
-	require.Equal(t, 2, max(callCount, markerCount), testutil.KnownIssue)
+	require.Equal(t, 3, max(callCount, markerCount), testutil.KnownIssue)
 }
 
 func TestAiohttpRedirectExpectsACalleeForEachRequest(t *testing.T) {

@@ -10,6 +10,7 @@ import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.context.propagation.TextMapPropagator;
 import io.opentelemetry.context.propagation.TextMapSetter;
 import io.opentelemetry.sdk.trace.ReadableSpan;
+import java.net.URL;
 import java.net.URLConnection;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -40,6 +41,7 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   private final Recorder recorder;
   private final Redirects redirects;
   private TextMapPropagator delegate; // Final once the SDK is built.
+  private boolean hasTraceParent; // The delegate writes that header.
 
   BreadcrumbPropagator(Agent agent, Recorder recorder) {
     this.agent = agent;
@@ -51,6 +53,7 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   TextMapPropagator addDelegate(TextMapPropagator next) {
     boolean isFirst = delegate == null;
     delegate = isFirst ? next : TextMapPropagator.composite(delegate, next);
+    hasTraceParent = delegate.fields().contains("traceparent");
     return isFirst ? this : TextMapPropagator.noop();
   }
 
@@ -72,18 +75,29 @@ final class BreadcrumbPropagator implements TextMapPropagator {
       ((AtomicReference<Object>) carrier)
           .compareAndSet(Retrace.TRIGGER_FUNCTION_REQUEST, Retrace.triggerFunction);
     }
-    String breadcrumb = span.getSpanContext().isValid() ? recordCall(span, carrier) : null;
+    boolean isValid = span.getSpanContext().isValid();
+    String previous = isValid ? readTraceContext(carrier) : null;
     String[] otherMembers = {""}; // Some setters append, so each header is set only once.
-    delegate.inject(
-        context,
-        carrier,
-        (target, key, value) -> {
-          if (key.equals(HEADER_NAME)) {
-            otherMembers[0] = removeMember(value);
-          } else {
-            setter.set(target, key, value);
-          }
-        });
+    try {
+      delegate.inject(
+          context,
+          carrier,
+          (target, key, value) -> {
+            if (key.equals(HEADER_NAME)) {
+              otherMembers[0] = removeMember(value);
+            } else {
+              setter.set(target, key, value);
+            }
+          });
+    } catch (RuntimeException e) {
+      // Stock instrumentation then never ends its span, as for a URLConnection that is connected.
+      SpanState state = SpanState.find(span.getSpanContext());
+      if (state != null && state.isStockInstrumentation && state.kind == SpanKind.CLIENT) {
+        state.visit.abandonSpan(state);
+      }
+      throw e;
+    }
+    String breadcrumb = isValid ? recordCall(span, carrier, previous) : null;
     String header = breadcrumb == null ? otherMembers[0] : addMember(breadcrumb, otherMembers[0]);
     if (!header.isEmpty()) {
       setter.set(carrier, HEADER_NAME, header);
@@ -95,12 +109,22 @@ final class BreadcrumbPropagator implements TextMapPropagator {
     }
   }
 
+  private void watchRedirects(SpanContext context, SpanState state, Object carrier) {
+    if (!hasTraceParent) {
+      redirects.rememberTrace(context);
+    }
+    if (carrier instanceof URLConnection) {
+      URLConnection connection = (URLConnection) carrier;
+      URL firstUrl = connection.getURL();
+      state.beforeEnd = () -> redirects.checkConnection(context, connection, firstUrl);
+    }
+  }
+
   /** Returns the breadcrumb, or null if the call has none. */
-  private String recordCall(Span span, Object carrier) {
+  private String recordCall(Span span, Object carrier, String previous) {
     SpanContext context = span.getSpanContext();
     SpanState state = SpanState.find(context);
     SpanKind kind = state == null ? SpanKind.INTERNAL : state.kind;
-    String previous = readTraceContext(carrier);
     String token = agent.token;
     String callId =
         state == null ? null : state.visit.injectSpan(state, previous, getDestination(span), token);
@@ -109,6 +133,9 @@ final class BreadcrumbPropagator implements TextMapPropagator {
     }
     if (isExternal(span)) {
       return null;
+    }
+    if (kind == SpanKind.CLIENT) {
+      watchRedirects(context, state, carrier);
     }
     if (token.isEmpty()) { // The call of a client span is matched by its span alone.
       return kind == SpanKind.CLIENT ? null : formatWithoutHost(context.getSpanId(), callId);

@@ -148,7 +148,7 @@ final class Encoder {
       writer.writeRaw(latest.encoding, 0, latest.encoding.length);
       return;
     }
-    int offset = writer.size;
+    final int offset = writer.size;
     int start = writer.startMessage(9);
     writer.writeByteArray(1, latest.keyBytes);
     writeValue(2, value);

@@ -15,7 +15,7 @@ import net.bytebuddy.description.type.TypeDescription;
 import net.bytebuddy.matcher.ElementMatcher;
 
 /**
- * Under the Java agent, observes the clients that follow a redirect within one span. An advice is
+ * Under the Java agent, observes the clients that redirect or retry within one span. An advice is
  * copied into its client, whose class file may be for Java 6, so it must use no later feature.
  */
 public final class RedirectInstrumentation extends InstrumentationModule {
@@ -41,7 +41,17 @@ public final class RedirectInstrumentation extends InstrumentationModule {
         createHook(
             "org.apache.hc.client5.http.impl.DefaultRedirectStrategy",
             getLocation,
-            "ApacheAdvice"));
+            "ApacheAdvice"),
+        createHook(
+            "org.apache.http.impl.client.DefaultHttpRequestRetryHandler",
+            named("retryRequest"),
+            "ApacheRetryAdvice"),
+        createHook(
+            "org.apache.hc.client5.http.impl.DefaultHttpRequestRetryStrategy",
+            named("retryRequest"),
+            "ApacheRetryAdvice"),
+        createHook(
+            "com.google.api.client.http.HttpRequest", named("handleRedirect"), "GoogleAdvice"));
   }
 
   private static TypeInstrumentation createHook(
@@ -99,15 +109,42 @@ public final class RedirectInstrumentation extends InstrumentationModule {
 
     /** The next request copies the headers of {@code request}. */
     @Advice.OnMethodExit(suppress = Throwable.class)
-    public static void reportRedirect(
-        @Advice.Origin("#t") String strategy,
-        @Advice.Argument(0) Object request,
-        @Advice.Return Object url)
+    public static void reportRedirect(@Advice.Argument(0) Object request, @Advice.Return Object url)
         throws ReflectiveOperationException {
-      String getter = strategy.startsWith("org.apache.hc.") ? "getHeaders" : "getAllHeaders";
-      Object headers =
-          Arrays.toString((Object[]) request.getClass().getMethod(getter).invoke(request));
-      RedirectReporter.reportRedirect(headers, url);
+      RedirectReporter.reportApacheRequest(request, url);
+    }
+  }
+
+  /** For the default retries of Apache HttpClient 4 and 5, which exclude a failed connect. */
+  public static final class ApacheRetryAdvice {
+    private ApacheRetryAdvice() {}
+
+    /** The last argument is the context, which has the request that is sent again. */
+    @Advice.OnMethodExit(suppress = Throwable.class)
+    public static void reportRetry(
+        @Advice.AllArguments Object[] arguments, @Advice.Return boolean isRetried)
+        throws ReflectiveOperationException {
+      if (isRetried) {
+        Object context = arguments[arguments.length - 1];
+        RedirectReporter.reportApacheRequest(
+            RedirectReporter.callGetter(context, "getRequest"), null);
+      }
+    }
+  }
+
+  /** For the HTTP client of Google's libraries. */
+  public static final class GoogleAdvice {
+    private GoogleAdvice() {}
+
+    /** The fields describe the next request. */
+    @Advice.OnMethodExit(suppress = Throwable.class)
+    public static void reportRedirect(
+        @Advice.Return boolean isRedirected,
+        @Advice.FieldValue("headers") Object headers,
+        @Advice.FieldValue("url") Object url) {
+      if (isRedirected) {
+        RedirectReporter.reportRedirect(headers, url);
+      }
     }
   }
 }

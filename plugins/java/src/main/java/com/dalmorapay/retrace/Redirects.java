@@ -1,15 +1,18 @@
 package com.dalmorapay.retrace;
 
+import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanId;
 import java.net.URI;
+import java.net.URL;
+import java.net.URLConnection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A redirect repeats the call ID, and any one visit would match it. So each request of such a call
- * gets a request marker of docs/formats/queue.md.
+ * A redirect or a retry repeats the call ID, and any one visit would match it. So each request of
+ * such a call gets a request marker of docs/formats/queue.md.
  */
 final class Redirects {
   /** The first element of a carrier, before the headers and the URL of a redirected request. */
@@ -22,7 +25,10 @@ final class Redirects {
 
   private final Agent agent;
   private final Recorder recorder;
+  // The monitor guards both maps.
   private final Map<String, Integer> markerCounts = new LinkedHashMap<>(); // By span ID.
+  // By span ID, for the latest calls whose headers have no traceparent.
+  private final Map<String, String> traceIds = new LinkedHashMap<>();
 
   Redirects(Agent agent, Recorder recorder) {
     this.agent = agent;
@@ -38,29 +44,59 @@ final class Redirects {
     return isRedirect;
   }
 
+  /** Follows an injection by propagators that write no traceparent. */
+  synchronized void rememberTrace(SpanContext context) {
+    putBounded(traceIds, context.getSpanId(), context.getTraceId());
+  }
+
+  /**
+   * Follows the end of a span that was injected into {@code connection}, whose URL was then {@code
+   * firstUrl}. With no Java agent, only a new URL shows that there was at least one redirect.
+   */
+  void checkConnection(SpanContext context, URLConnection connection, URL firstUrl) {
+    URL lastUrl = connection.getURL();
+    if (lastUrl != firstUrl && !isExternal(String.valueOf(lastUrl))) {
+      synchronized (this) {
+        if (!markerCounts.containsKey(context.getSpanId())) {
+          writeMarkers(context.getTraceId(), context.getSpanId());
+        }
+      }
+    }
+  }
+
   /** The client may be on any thread, so only the text of its headers names the span. */
   private void recordRedirect(String headers, String url) {
     Matcher breadcrumb = BREADCRUMB.matcher(headers);
-    if (!breadcrumb.find() || !breadcrumb.group(2).equals(agent.token)) {
+    if (!breadcrumb.find() || !breadcrumb.group(2).equals(agent.token) || isExternal(url)) {
       return;
     }
     String spanId = breadcrumb.group(1);
     Matcher parent = Pattern.compile("00-([0-9a-f]{32})-" + spanId).matcher(headers);
+    synchronized (this) {
+      String traceId = parent.find() ? parent.group(1) : traceIds.get(spanId);
+      if (traceId != null) {
+        writeMarkers(traceId, spanId);
+      }
+    }
+  }
+
+  private boolean isExternal(String url) {
     URI target = Agent.parseUrl(url);
-    if (parent.find()
-        && (target == null || !agent.isExternal(target.getHost(), Agent.getPort(target)))) {
-      writeMarkers(parent.group(1), spanId);
+    return target != null && agent.isExternal(target.getHost(), Agent.getPort(target));
+  }
+
+  private static <V> void putBounded(Map<String, V> map, String key, V value) {
+    map.put(key, value);
+    if (map.size() > MAX_CALL_COUNT) {
+      map.remove(map.keySet().iterator().next());
     }
   }
 
   /** The first redirect also marks the first request. The markers are in a visit with no span. */
-  private synchronized void writeMarkers(String traceId, String spanId) {
+  private void writeMarkers(String traceId, String spanId) {
     int writtenCount = markerCounts.getOrDefault(spanId, 0);
     int newCount = Math.min(Math.max(writtenCount, 1) + 1, MAX_MARKER_COUNT);
-    markerCounts.put(spanId, newCount);
-    if (markerCounts.size() > MAX_CALL_COUNT) {
-      markerCounts.remove(markerCounts.keySet().iterator().next());
-    }
+    putBounded(markerCounts, spanId, newCount);
     String fields = traceId + " " + Visit.generateId() + " local 3";
     recorder.announceVisit("S " + fields);
     long firstId = Long.parseUnsignedLong(spanId, 16) ^ MARKER_MASK;

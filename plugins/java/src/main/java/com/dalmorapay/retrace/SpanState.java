@@ -19,8 +19,10 @@ final class SpanState implements TraceState {
   SpanState ancestor; // The nearest one in the visit that is not internal, or null.
   String callId; // Of the latest injection, or null.
   String destination; // At the latest injection, or null if it is unknown.
+  volatile Runnable beforeEnd; // Or null.
   boolean isStockInstrumentation; // It may inject one request repeatedly.
   boolean hasEnded;
+  volatile boolean isAbandoned; // Its visit does not count it.
   boolean isCovered;
   boolean isOverwritten; // A descendant has overwritten the injection of callId.
 

@@ -80,6 +80,18 @@ final class Visit {
       writeCall(callId, span.spanId, span.kind);
     }
     spanCount++;
+    closeSpan();
+  }
+
+  /** Stops waiting for {@code span}, unless it has made a call. If it ends, it has a new visit. */
+  synchronized void abandonSpan(SpanState span) {
+    if (!span.hasEnded && !span.isAbandoned && span.callId == null) {
+      span.isAbandoned = true;
+      closeSpan();
+    }
+  }
+
+  private void closeSpan() {
     if (--openCount == 0) {
       writeEnd();
       recorder.openVisitCount.decrement();

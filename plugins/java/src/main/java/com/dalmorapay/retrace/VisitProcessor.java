@@ -48,9 +48,7 @@ final class VisitProcessor implements SpanProcessor {
     SpanContext parent = span.getParentSpanContext();
     SpanState parentState = SpanState.find(parent);
     if (parentState == null || !parentState.visit.addSpan(state, parentState)) {
-      state.visit = new Visit(recorder, context.getTraceId(), state.spanId, parent, state.kind);
-      state.visit.writeStart();
-      recorder.openVisitCount.increment();
+      startVisit(state, context.getTraceId(), state.spanId, parent);
     }
     boolean isCallee = parentState != null && state.kind != SpanKind.INTERNAL;
     if (isCallee && parentState.visit.claimLocalMessage(parentState)) {
@@ -65,11 +63,25 @@ final class VisitProcessor implements SpanProcessor {
       return;
     }
     SpanData data = span.toSpanData();
+    if (state.isAbandoned) {
+      startVisit(state, data.getTraceId(), Visit.generateId(), data.getSpanContext());
+    }
     for (LinkData link : data.getLinks()) {
       recordLink(link.getSpanContext(), data);
     }
+    Runnable beforeEnd = state.beforeEnd;
+    if (beforeEnd != null) {
+      state.beforeEnd = null;
+      beforeEnd.run();
+    }
     recorder.addSpan(data);
     state.visit.endSpan(state);
+  }
+
+  private void startVisit(SpanState state, String traceId, String visitId, SpanContext parent) {
+    state.visit = new Visit(recorder, traceId, visitId, parent, state.kind);
+    state.visit.writeStart();
+    recorder.openVisitCount.increment();
   }
 
   private void recordLink(SpanContext link, SpanData span) {
