@@ -51,21 +51,28 @@ func (a *Agent) handleStatus(writer http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-// writeStatus encodes one service name at a time. Together they can exceed 1 MB, which a slow client must not hold in the heap.
+// writeStatus encodes one service at a time. Together they can exceed 1 MB, which a slow client must not hold in the heap.
 // The values always encode, and a write error cannot be reported.
 func writeStatus(writer http.ResponseWriter, current *status) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	fields, _ := json.Marshal(current)
-	_, _ = writer.Write(append(fields[:len(fields)-1], `,"services":[`...))
-	for index, service := range current.Services {
+	_, _ = writer.Write(fields[:len(fields)-1])
+	writeListField(writer, "services", current.Services)
+	writeListField(writer, "service_usage", current.ServiceUsages)
+	_, _ = io.WriteString(writer, "}\n")
+}
+
+func writeListField[Element any](writer io.Writer, key string, elements []Element) {
+	_, _ = io.WriteString(writer, `,"`+key+`":[`)
+	for index := range elements {
 		if index > 0 {
 			_, _ = io.WriteString(writer, ",")
 		}
-		name, _ := json.Marshal(service)
-		_, _ = writer.Write(name)
+		encoded, _ := json.Marshal(&elements[index])
+		_, _ = writer.Write(encoded)
 	}
-	_, _ = io.WriteString(writer, "]}\n")
+	_, _ = io.WriteString(writer, "]")
 }
 
 func (a *Agent) handleReload(writer http.ResponseWriter, _ *http.Request) {

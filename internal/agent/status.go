@@ -15,26 +15,25 @@ import (
 
 // status is the body of GET /api/v1/status, and the source of the buffer's metrics.
 type status struct {
-	Host             string          `json:"host"`
-	Version          string          `json:"version"`
-	SettingsRevision uint64          `json:"settings_revision"`
-	SettingsError    string          `json:"settings_error,omitempty"`
-	Incarnation      uint64          `json:"incarnation,string"`
-	Services         []string        `json:"-"` // handleStatus encodes them.
-	BufferBytes      int64           `json:"buffer_bytes"`
-	HistorySeconds   float64         `json:"history_s"`
-	Wrapped          bool            `json:"wrapped"`
-	PinCount         uint64          `json:"pin_count"`
-	WaitingPinCount  int             `json:"waiting_pin_count"`
-	PinnedBytes      uint64          `json:"pinned_bytes"`
-	PinCapacityBytes uint64          `json:"pin_capacity_bytes"`
-	PinPressure      float64         `json:"pin_pressure"`
-	ProducerCount    int             `json:"producer_count"`
-	VisitStreamCount int             `json:"visit_stream_count"`
-	RuleCount        int             `json:"rule_count"`
-	RuleDrops        model.RuleDrops `json:"rule_drops"`
-	// ServiceUsages is sorted by descending rate.
-	ServiceUsages []model.ServiceUsage `json:"service_usage"`
+	Host             string               `json:"host"`
+	Version          string               `json:"version"`
+	SettingsRevision uint64               `json:"settings_revision"`
+	SettingsError    string               `json:"settings_error,omitempty"`
+	Incarnation      uint64               `json:"incarnation,string"`
+	Services         []string             `json:"-"` // writeStatus encodes them.
+	BufferBytes      int64                `json:"buffer_bytes"`
+	HistorySeconds   float64              `json:"history_s"`
+	Wrapped          bool                 `json:"wrapped"`
+	PinCount         uint64               `json:"pin_count"`
+	WaitingPinCount  int                  `json:"waiting_pin_count"`
+	PinnedBytes      uint64               `json:"pinned_bytes"`
+	PinCapacityBytes uint64               `json:"pin_capacity_bytes"`
+	PinPressure      float64              `json:"pin_pressure"`
+	ProducerCount    int                  `json:"producer_count"`
+	VisitStreamCount int                  `json:"visit_stream_count"`
+	RuleCount        int                  `json:"rule_count"`
+	RuleDrops        model.RuleDrops      `json:"rule_drops"`
+	ServiceUsages    []model.ServiceUsage `json:"-"` // writeStatus encodes them.
 	uplink.Status
 
 	librarySpans, otlpSpans   spanCounts
@@ -70,7 +69,7 @@ func (a *Agent) getStatus() (result status, isOwner bool) {
 			result.PinCount, result.PinPressure = host.PinCount, host.PinPressure
 			result.PinnedBytes, result.PinCapacityBytes = host.PinnedBytes, host.PinCapacityBytes
 			result.RuleDrops = host.RuleDrops
-			result.ServiceUsages = append([]model.ServiceUsage{}, p.ListServices()...)
+			result.ServiceUsages = p.ListServices()
 			result.WaitingPinCount = p.GetWaitingPinCount()
 			result.VisitStreamCount = p.visitStreams.CountCoveredProcesses()
 		})
