@@ -160,6 +160,11 @@ func TestSilentPartitionHealsWithinASecond(t *testing.T) {
 
 func TestAnswersReturnToTheSenderAndUpdatesGoToTheLeader(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		// A frame that closely follows a keepalive makes the connection busy, which postpones the timer. Heartbeats have a random phase.
+		f.mutex.Lock()
+		nextHeartbeat := f.nextHeartbeat
+		f.mutex.Unlock()
+		time.Sleep(time.Until(nextHeartbeat) + wire.HeartbeatInterval/2)
 		id, release := model.TraceID{7}, model.Release{TraceID: model.TraceID{8}, Final: true}
 		frame := wire.AppendPinRequest(wire.AppendRelease(nil, &release), &model.PinRequest{TraceID: id, Credit: 100})
 		f.b.send(frame)
