@@ -141,7 +141,9 @@ func (n *Node) listReplicaNodes(shard int) []membership.Node {
 			nodes = append(nodes, node)
 		}
 	}
-	slices.SortStableFunc(nodes, func(a, b membership.Node) int { return cmp.Compare(n.hub.GetWorkShare(b.Name), n.hub.GetWorkShare(a.Name)) })
+	slices.SortStableFunc(nodes, func(a, b membership.Node) int {
+		return cmp.Compare(n.hub.GetWorkShare(b.Name), n.hub.GetWorkShare(a.Name))
+	})
 	return slices.Insert(nodes, 0, self)
 }
 

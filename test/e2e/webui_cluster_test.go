@@ -41,7 +41,7 @@ func TestClusterPageFollowsFaults(t *testing.T) {
 		submitTrace(t, cluster, buildTraces(newTraceID(), "web", testSpan{name: "root", id: 1}))
 	}
 	id := submitCheckoutTrace(t, cluster)
-	const hasAllTriggers = `document.querySelector('tr:has([href="/?trigger=test"])').cells[3].textContent >= 20`
+	const hasAllTriggers = `document.querySelector('tr:has([href="/?trigger=test"])').cells[4].textContent >= 20`
 	tab.WaitUntil(hasAllTriggers)
 	tab.WaitForText("[aria-label=Unresolved] td", "api.acquirer.example")
 	tab.CheckLayout("cluster")
