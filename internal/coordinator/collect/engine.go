@@ -191,7 +191,7 @@ func (e *Engine) createTrace(id model.TraceID) *trace {
 func (e *Engine) removeTrace(t *trace) {
 	e.setState(t, stateRemoved)
 	e.releaseCredit(t)
-	t.timerTick, t.last, t.structure = 0, model.Revision{}, nil
+	t.timerTick, t.last = 0, lastRevision{}
 	delete(e.traces, t.id)
 }
 

@@ -59,9 +59,11 @@ func (e *Engine) HandleLoaded(now time.Duration, load Load, revisions []model.Re
 		e.scanRevisions(t, revisions)
 	case load.WithData:
 	case len(revisions) > 0:
-		t.last, t.structure = revisions[len(revisions)-1], nil
+		// Without a readable revision the next one is numbered 1, and any data that hosts have released counts as lost.
+		stored, _ := manifest.Read(&revisions[len(revisions)-1])
+		t.last = lastRevision{header: revisions[len(revisions)-1].Header, manifest: &stored}
 	default:
-		t.last, t.structure = model.Revision{}, nil
+		t.last = lastRevision{}
 	}
 	e.setState(t, stateOpen)
 	e.reviewTrace(t)
@@ -99,10 +101,8 @@ func (e *Engine) scanRevisions(t *trace, revisions []model.Revision) {
 // activateTrace gives an open trace a collection with all its triggers and reports. It returns false if the trace has no trigger.
 func (e *Engine) activateTrace(t *trace) bool {
 	if t.collection == nil {
-		// Without a readable revision the next one is numbered 1, and any data that hosts have released counts as lost.
-		stored, err := manifest.Read(&t.last)
 		isNamed := func(added *submission) bool { return added.Name != "" }
-		if t.last.Manifest == nil && !slices.ContainsFunc(t.submissions, isNamed) {
+		if t.last.manifest == nil && !slices.ContainsFunc(t.submissions, isNamed) {
 			if !e.awaitGrant(t) {
 				e.discardTrace(t)
 			}
@@ -111,8 +111,9 @@ func (e *Engine) activateTrace(t *trace) bool {
 		e.PromoteTrace(t.id) // Otherwise a deferred trigger would hide the status.
 		e.attachCollection(t)
 		t.facts = manifest.Facts{Start: e.now - model.LateWindow, End: never, TriggeredAt: never, FedAt: never, DueFrom: t.openedAt, WaitStart: t.openedAt}
-		t.previous = previousRevision{acceptedAtUnixMicro: t.last.Header.AcceptedAtUnixMicro, facts: manifest.Facts{WrittenAt: manifest.MaxTime}}
-		if err == nil {
+		t.previous = previousRevision{acceptedAtUnixMicro: t.last.header.AcceptedAtUnixMicro, facts: manifest.Facts{WrittenAt: manifest.MaxTime}}
+		if t.last.manifest != nil && t.last.manifest.Status != 0 {
+			stored := *t.last.manifest
 			e.restoreRevision(t, &stored)
 		}
 		t.hasStaleAnswers = slices.ContainsFunc(t.submissions, func(added *submission) bool {
@@ -127,16 +128,16 @@ func (e *Engine) activateTrace(t *trace) bool {
 	return true
 }
 
-// restoreRevision gives an empty collection the records of stored, which is the manifest of t.last.
+// restoreRevision gives an empty collection the records of stored, which is a copy of the manifest of t.last.
 func (e *Engine) restoreRevision(t *trace, stored *manifest.Manifest) {
 	isResumed := len(t.submissions) > 0 && t.submissions[0].resumed != nil
 	if t.wasWatched = !stored.IsLive || !isResumed; !stored.IsLive {
 		e.adoptFinalRevision(t, stored)
 	}
 	stored.Facts.End = e.tracker.CorrectTime(stored.Facts.End)
-	t.evidence.Restore(stored, &t.last.Header, t.structure)
+	t.evidence.Restore(stored, &t.last.header, t.last.structure)
 	t.facts, t.triggers, t.latestHost = stored.Facts, append(t.triggers, stored.Triggers...), stored.Progress.LatestHost
-	t.previous = describePrevious(&t.last.Header, stored)
+	t.previous = describePrevious(&t.last.header, stored)
 	for index := range stored.Hosts {
 		t.members = append(t.members, member{peer: e.fetcher.getPeer(e.tracker.GetHost(stored.Hosts[index].Name))})
 	}

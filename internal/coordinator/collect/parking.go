@@ -21,12 +21,12 @@ const (
 )
 
 func (t *trace) countParkedBytes() int {
-	return traceBytes + len(t.last.Manifest) + len(t.last.Header.Terms) + t.structure.CountBytes()
+	return traceBytes + t.last.manifest.CountBytes() + len(t.last.header.Terms) + t.last.structure.CountBytes()
 }
 
 // parkTrace takes a trace with nothing unstored and no collection.
 func (e *Engine) parkTrace(t *trace) {
-	if len(t.submissions) == 0 && (t.last.Manifest == nil || e.parkedBytes > maxParkedBytes) {
+	if len(t.submissions) == 0 && (t.last.manifest == nil || e.parkedBytes > maxParkedBytes) {
 		e.evictTrace(t)
 		return
 	}
@@ -39,7 +39,7 @@ func (e *Engine) parkTrace(t *trace) {
 func (e *Engine) unparkTrace(t *trace) {
 	switch {
 	case t.state != stateParked:
-	case t.last.Manifest == nil:
+	case t.last.manifest == nil:
 		e.setState(t, stateQueued)
 	default:
 		e.setState(t, stateOpen)
@@ -68,9 +68,8 @@ type uncountedTrace struct {
 }
 
 func (e *Engine) evictTrace(t *trace) {
-	if t.isUncounted {
-		stored, _ := manifest.Read(&t.last) // This leader has encoded it.
-		e.uncounted = append(e.uncounted, uncountedTrace{t.id, t.last.Header.SpanCount, stored.Facts, &stored})
+	if stored := t.last.manifest; t.isUncounted && stored != nil {
+		e.uncounted = append(e.uncounted, uncountedTrace{t.id, t.last.header.SpanCount, stored.Facts, stored})
 	}
 	e.removeTrace(t)
 }

@@ -117,7 +117,7 @@ func (e *Engine) queueReport(t *trace, received receipt, kind entryKind, encoded
 		e.unmarked, t.openedAt = append(e.unmarked, t), e.now
 	}
 	if t.queue.last == nil && len(t.submissions) == 0 && (t.collection == nil || !t.isModified()) {
-		delay := lateTickCount*e.tracker.Tick + revisionDelay*time.Duration(t.last.Header.Revision)
+		delay := lateTickCount*e.tracker.Tick + revisionDelay*time.Duration(t.last.header.Revision)
 		t.writeAt = e.now + min(delay, maxLateDelay)
 	}
 	slab := &e.reportScratch.slab

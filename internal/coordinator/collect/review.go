@@ -163,7 +163,7 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 		e.releaseCredit(t)
 		e.answerStored(t, t.delivery.writtenUntil)
 		switch hasNews := t.logState != logIdle; {
-		case t.collection != nil || hasNews && t.last.Manifest != nil:
+		case t.collection != nil || hasNews && t.last.manifest != nil:
 			e.setState(t, stateOpen)
 			e.reviewTrace(t)
 		case hasNews:

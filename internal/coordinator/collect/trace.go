@@ -42,9 +42,7 @@ type trace struct {
 
 	id        model.TraceID
 	timerTick int64 // Zero if no timer is set.
-	// last is the latest revision, without its data. Its manifest is nil if there is none, or if no further report is expected.
-	last      model.Revision
-	structure *evidence.Structure // Of last, or nil.
+	last      lastRevision
 
 	// submissions holds the triggers that are not answered or not applied, in the order of the log.
 	submissions []*submission
@@ -69,6 +67,14 @@ type trace struct {
 	// isUncounted says that Effects.CountFinished gets the trace after its eviction.
 	isUncounted bool
 	isUnsettled bool // It counts in Stats.UnsettledTraces.
+}
+
+// lastRevision is the latest revision of a trace, without its data.
+type lastRevision struct {
+	header model.TraceHeader
+	// manifest is nil if there is no revision, or if no further report is expected. It has no Status if it is unreadable.
+	manifest  *manifest.Manifest
+	structure *evidence.Structure // It may be nil.
 }
 
 // submission is a committed trigger.

@@ -67,7 +67,7 @@ func (e *Engine) ResumeTrace(pending *shard.PendingTrace) {
 }
 
 func (e *Engine) addSubmission(t *trace, added *submission) {
-	if t.logState == logIdle || added.deferredAt != 0 && t.last.Manifest == nil && t.collection == nil {
+	if t.logState == logIdle || added.deferredAt != 0 && t.last.manifest == nil && t.collection == nil {
 		t.openedAt = e.now
 	}
 	setCounted(&t.isCredited, t.isCredited || added.Name != "", &e.stats.CreditedTraces)

@@ -222,13 +222,12 @@ func (e *Engine) rememberRevision(t *trace, described *manifest.Manifest, revisi
 	if t.isUncounted = !wasCounted && !isPlain; !wasCounted && isPlain {
 		e.uncounted = append(e.uncounted, uncountedTrace{id: t.id, spanCount: revision.Header.SpanCount, facts: t.facts})
 	}
-	t.last, t.structure, t.parkedUntil = model.Revision{Header: revision.Header, Shared: revision.Shared}, nil, never
-	if t.last.Header.Terms = nil; isPlain && e.tracker.Tick > 0 && len(t.delivery.hosts) == 0 {
+	t.last, t.parkedUntil = lastRevision{header: revision.Header}, never
+	if t.last.header.Terms = nil; isPlain && e.tracker.Tick > 0 && len(t.delivery.hosts) == 0 {
 		return
 	}
-	copied := slices.Concat(revision.Manifest, revision.Header.Terms)
-	t.last.Manifest, t.last.Header.Terms = copied[:len(revision.Manifest)], copied[len(revision.Manifest):]
-	if t.structure = t.evidence.SaveStructure(); described.HasGap() {
+	t.last.manifest, t.last.header.Terms = described.Clone(), slices.Clone(revision.Header.Terms)
+	if t.last.structure = t.evidence.SaveStructure(); described.HasGap() {
 		t.parkedUntil = t.facts.WaitStart + status.GetGapWait(described)
 	}
 }

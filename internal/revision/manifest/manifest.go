@@ -7,6 +7,7 @@ package manifest
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -48,6 +49,27 @@ type Manifest struct {
 	Warnings  []Warning // Only version 1 wrote any.
 	Progress  Progress
 }
+
+// Clone returns a copy that shares with m only the lists that no writer reuses: the exceptions, the gaps and the warnings.
+func (m *Manifest) Clone() *Manifest {
+	copied, progress := *m, &m.Progress
+	copied.Triggers, copied.Hosts = slices.Clone(m.Triggers), slices.Clone(m.Hosts)
+	copied.Progress.OpenCalls, copied.Progress.MatchedCalls = slices.Clone(progress.OpenCalls), slices.Clone(progress.MatchedCalls)
+	copied.Progress.HostStarts = slices.Clone(progress.HostStarts)
+	return &copied
+}
+
+// CountBytes estimates the memory of m, which may be nil, without the exceptions that many manifests share.
+func (m *Manifest) CountBytes() int {
+	if m == nil {
+		return 0
+	}
+	progress := &m.Progress
+	return int(unsafe.Sizeof(*m)) + countBytes(m.Triggers) + countBytes(m.Hosts) + countBytes(m.Gaps) + countBytes(progress.OpenCalls) +
+		countBytes(progress.MatchedCalls) + countBytes(progress.ResolvedSpans) + countBytes(progress.HostStarts)
+}
+
+func countBytes[Element any](list []Element) int { return len(list) * int(unsafe.Sizeof(list[0])) }
 
 // HasConfirmedLoss reports whether a record proves that some host's spans are absent.
 func (m *Manifest) HasConfirmedLoss() bool {

@@ -81,9 +81,12 @@ func GetGapWait(judged *manifest.Manifest) (wait time.Duration) {
 	if len(judged.Gaps) == 0 {
 		return 0
 	}
-	missing := judged.ListMissing()
-	hasOverwrite := slices.ContainsFunc(missing, func(entry manifest.Missing) bool { return entry.Cause == manifest.CauseOverwritten })
-	hasFailure := slices.ContainsFunc(missing, isFailure)
+	isOverwrite := func(entry manifest.Missing) bool { return entry.Cause == manifest.CauseOverwritten }
+	hasOverwrite, hasFailure := slices.ContainsFunc(judged.Gaps, isOverwrite), slices.ContainsFunc(judged.Gaps, isFailure)
+	for exception := range judged.IterateUnverified {
+		entry := exception.DescribeMissing()
+		hasOverwrite, hasFailure = hasOverwrite || isOverwrite(entry), hasFailure || isFailure(entry)
+	}
 	exportWait := judged.Facts.ExportWait + exportMargin
 	for _, gap := range judged.Gaps {
 		switch {
