@@ -57,7 +57,7 @@ Of 107,468 triggers, 2,726, 1,737 and 2,744 were refused as `overloaded`, and 71
 **Wrong threshold.** It was 15 ms at first. With 6 coordinators and 560 agents on real machines, each run then moved shards for a delay of
 17 to 35 ms that had refused nothing. The lower value now only tells whether the fault of a slow node persists.
 
-## Shares, for a node that is short of CPU or disk
+## Shares, for a node that is short of CPU
 
 The verdict above is all or nothing, and by design ignores a node's own overload. So a coordinator on a slower machine kept its four shards and
 its agents. In one fleet run it caused 89% of the refusals.
@@ -65,9 +65,9 @@ its agents. In one fleet run it caused 89% of the refusals.
 | Option | Verdict |
 |---|---|
 | The metadata leader assigns weights | Not built. It needs a quorum and a commit during the incident, and the slow node may be that leader. |
-| Balance utilization | Not built alone. While a backlog drains every node is saturated, and a slow disk shows no utilization. |
 | Each node estimates its capacity as work per CPU second | Not built. Follower work does not shrink with the share, so each step lowers the estimate and the node ends with nothing. |
-| **A node that is behind compares its rate per shard with its peers'** | Built, as package `shedding`. Hashing offers all shards the same rate, so no unit of capacity is needed. |
+| A node that is behind compares its rate per shard with its peers' | Built, and removed: see the third version below. |
+| **A node that is behind and out of processor time compares its utilization with its peers'** | Built, as package `shedding`. Hashing offers all nodes the same work. It sees no slower node while all are saturated. |
 
 The share applies to all three kinds of work. The node leads that many of its preferred shards. Its routing carries the share, and each agent compares it with
 a random threshold of its connection. Each leader uses it as an upper bound of the node's share of fragments ([store-slow-node.md](store-slow-node.md)).
@@ -80,6 +80,11 @@ but as a gateway it raised pin p99 of all shards from 0.2 s to between 0.8 and 1
 
 **Wrong second version: utilization ends at 1.** With peers 70% busy, the speed of that node was 0.7, so it still shed nothing. A node that waits
 for a processor now counts as 1.25. A comparison of the waits themselves was rejected: near capacity one node tips first, and would tip the next.
+
+**Wrong third version: the speed included the rate per shard.** That worked on one machine. With 100 KB traces on nine real coordinators, two of which had 45 to 50% steal, eight
+nodes shed, 27 leaderships moved, and one node ended with ten shards. The credit window belongs to the node, so each inherited shard lowered the rate per shard, and congestion
+scattered the rates from 23 to 640 per second. The utilizations were clear: 0.45 to 0.7 on the healthy nodes, and mostly 1.25 on those two. They are now the only evidence,
+and at most a fifth of the nodes shed. The next table is from the version with rates.
 
 | One node with about a tenth of a shared core, 1,000 traces/s | Pin p50; p99 | Answer p50; p99 | Answers with `stored: false` |
 |---|---|---|---|

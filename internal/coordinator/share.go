@@ -58,7 +58,8 @@ func (n *Node) followShare(ctx context.Context) {
 		if controller.NeedsPeers(sample) {
 			peers = n.fetchPeerSamples(ctx, topology)
 		}
-		if controller.Update(sample, peers); controller.GetShare() != previous {
+		shedders := slices.DeleteFunc(slices.Clone(topology.Nodes), func(node membership.Node) bool { return n.hub.GetWorkShare(node.Name) == 1 })
+		if controller.Update(sample, peers, len(shedders), len(topology.Nodes)); controller.GetShare() != previous {
 			n.logger.Warn("share of work changed", "share", controller.GetShare(), "own", sample, "peers", peers)
 			n.work.Store(&workShare{sample, controller.GetShare()})
 			n.leadershipChanged.Notify()

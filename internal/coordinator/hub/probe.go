@@ -97,7 +97,9 @@ func measureSchedulingDelay(dueAt time.Time) time.Duration {
 func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) (hasChanged bool) {
 	paths, probe := make([]*health.Path, 0, len(h.links)), wire.AppendProbe(nil, h.GetNetworkDelay())
 	var worstDelay time.Duration
+	isCutOff := true
 	for _, l := range h.links {
+		isCutOff = isCutOff && l.silentTickCount >= silentLinkTicks
 		if l.path.IsPeerSlow = l.target.Slow; !l.target.Slow && l.silentTickCount < silentLinkTicks {
 			worstDelay = max(worstDelay, l.path.PeerDelay)
 		}
@@ -108,6 +110,9 @@ func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) 
 		}
 	}
 	h.worstPeerDelay.Store(int64(worstDelay))
+	if isCutOff { // A partition is no delay, also before its links end.
+		paths = nil
+	}
 	wasSlow := h.health.IsSlow()
 	h.health.Update(paths, h.isSaturated.Load(), h.clock.GetTick())
 	h.networkDelay.Store(int64(h.health.GetDelay()))

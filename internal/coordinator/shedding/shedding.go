@@ -1,9 +1,9 @@
 // Package shedding decides which share of its usual work a coordinator takes (journal/slow-nodes.md). It does no I/O and reads no clock:
 // the caller supplies a Sample of its node and of some peers in every Interval.
 //
-// Trace IDs are hashed, so all shards are offered the same rate. A node's speed is therefore the rate that it collects per led shard,
-// relative to the median peer's, and corrected for the processor time that the peer has to spare. A node sheds only while it is
-// behind, so a node that is slower but keeps up moves nothing. An overload of all nodes moves nothing either.
+// Trace IDs are hashed, so all nodes are offered the same work, and a node's speed is the median peer's utilization divided by its own.
+// The rate that a node collects is no evidence, because the credit window and the congestion of the whole cluster set it. A node sheds only
+// while it is behind and out of processor time, so a node that is slower but keeps up moves nothing. Nor does an overload of all nodes.
 package shedding
 
 import (
@@ -20,7 +20,11 @@ const (
 	slowSpeed = 2.0 / 3
 	// confirmationCount intervals outlast a stall that does not move leadership by itself.
 	confirmationCount = 4
-	// minComparedRate is the node's rate of traces from which chance moves a sample by only a tenth.
+	// exhaustedUtilization is the utilization from which the node's own processors explain that it is behind.
+	exhaustedUtilization = 0.9
+	// At most one node in nodesPerShedder sheds, so that the others can carry its work.
+	nodesPerShedder = 5
+	// Below minComparedRate traces per second on a node, collection is not what uses its processors.
 	minComparedRate = 100
 	// settlingTime after a change of the share lets the work move, and the new leaders catch up.
 	settlingTime = 3 * time.Second
@@ -80,11 +84,15 @@ func (c *Controller) GetShare() float64 { return 1 - c.shedShare }
 // NeedsPeers reports whether Update would use the samples of peers.
 func (c *Controller) NeedsPeers(own Sample) bool { return own.IsBehind || c.shedShare > 0 }
 
-// Update ends an Interval.
-func (c *Controller) Update(own Sample, peers []Sample) {
+// Update ends an Interval, in which shedderCount of the cluster's nodeCount nodes have shed work.
+func (c *Controller) Update(own Sample, peers []Sample, shedderCount, nodeCount int) {
 	c.sinceChange += Interval
 	peers = slices.DeleteFunc(slices.Clone(peers), func(peer Sample) bool { return peer.LedCount == 0 })
-	if speed := getSpeed(own, peers); speed >= slowSpeed || c.shedShare > 0 && c.sinceChange <= settlingTime {
+	mayShed := c.sinceChange > settlingTime
+	if c.shedShare == 0 {
+		mayShed = shedderCount*nodesPerShedder < nodeCount
+	}
+	if speed := getSpeed(own, peers); speed >= slowSpeed || !mayShed {
 		c.slowSpeeds = nil
 	} else if c.slowSpeeds = append(c.slowSpeeds, speed); len(c.slowSpeeds) == confirmationCount {
 		c.reduceShare(own, getMedian(c.slowSpeeds, func(speed float64) float64 { return speed }))
@@ -97,17 +105,13 @@ func (c *Controller) Update(own Sample, peers []Sample) {
 	}
 }
 
-// getSpeed returns the fraction of its present work that the node could do at the pace and the utilization of the median peer.
+// getSpeed returns the fraction of its present work that the node could do at the utilization of the median peer.
 func getSpeed(own Sample, peers []Sample) float64 {
 	peerRate := getMedian(peers, func(peer Sample) float64 { return peer.ShardRate })
-	if !own.IsBehind || peerRate*float64(own.LedCount) < minComparedRate {
+	if !own.IsBehind || own.Utilization < exhaustedUtilization || peerRate*float64(own.LedCount) < minComparedRate {
 		return 1
 	}
-	speed := own.ShardRate / peerRate
-	if own.Utilization >= SaturatedUtilization {
-		speed *= max(getMedian(peers, Sample.getUtilization), LoadedUtilization) / own.Utilization
-	}
-	return speed
+	return max(getMedian(peers, Sample.getUtilization), LoadedUtilization) / own.Utilization
 }
 
 func (s Sample) getUtilization() float64 { return s.Utilization }

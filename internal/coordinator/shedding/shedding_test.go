@@ -16,9 +16,9 @@ const (
 // testNode does a fifth of its usual work whatever its share. A peer needs peerUtilization of its processors for the offered rate.
 type testNode struct {
 	Controller
-	random          *rand.Rand
-	peerUtilization float64
-	changeCount     int
+	random                    *rand.Rand
+	peerUtilization           float64
+	changeCount, shedderCount int
 }
 
 func newTestNode(peerUtilization float64) *testNode {
@@ -29,7 +29,7 @@ func (n *testNode) buildSample(speed, share float64) Sample {
 	demand := n.peerUtilization * (0.2 + 0.8*share) / speed
 	noise := 0.9 + 0.2*n.random.Float64()
 	return Sample{
-		ShardRate: noise * offeredRate / max(demand, 1), Utilization: min(demand, 1), IsBehind: demand > 1,
+		ShardRate: noise * offeredRate / max(demand, 1), Utilization: min(demand, 1.25), IsBehind: demand > 1,
 		LedCount: CountKeptShards(share, testShardCount), PreferredCount: testShardCount,
 	}
 }
@@ -38,7 +38,7 @@ func (n *testNode) buildSample(speed, share float64) Sample {
 func (n *testNode) advanceTime(duration time.Duration, speed float64) float64 {
 	for range duration / Interval {
 		share := n.GetShare()
-		n.Update(n.buildSample(speed, share), []Sample{n.buildSample(1, 1), n.buildSample(1, 1), n.buildSample(1, 1), {}})
+		n.Update(n.buildSample(speed, share), []Sample{n.buildSample(1, 1), n.buildSample(1, 1), n.buildSample(1, 1), {}}, n.shedderCount, 10)
 		if n.GetShare() != share {
 			n.changeCount++
 		}
@@ -46,12 +46,14 @@ func (n *testNode) advanceTime(duration time.Duration, speed float64) float64 {
 	return n.GetShare()
 }
 
-func TestSlowNodeShedsOnceInProportionToItsRate(t *testing.T) {
-	for _, speed := range []float64{0.5, 1.0 / 3} {
+func TestSlowNodeShedsInProportionToItsRateAndStaysThere(t *testing.T) {
+	for speed, expected := range map[float64]float64{0.5: 0.5, 1.0 / 3: 0.28, 0.2: 0.23} {
 		node := newTestNode(0.6)
-		require.InDelta(t, speed, node.advanceTime(confirmationCount*Interval, speed), 0.05)
+		require.InDelta(t, expected, node.advanceTime(3*confirmationCount*Interval, speed), 0.03)
+		node.advanceTime(time.Minute, speed)
+		node.changeCount = 0
 		node.advanceTime(time.Hour, speed)
-		require.Equal(t, 1, node.changeCount, "at speed %g", speed)
+		require.Zero(t, node.changeCount, "at speed %g", speed)
 	}
 }
 
@@ -68,13 +70,26 @@ func TestNodeKeepsItsWork(t *testing.T) {
 func TestFewTriggersProveNothing(t *testing.T) {
 	var controller Controller
 	for range 100 {
-		controller.Update(Sample{IsBehind: true, LedCount: testShardCount}, []Sample{{ShardRate: 2, LedCount: testShardCount}})
+		controller.Update(Sample{IsBehind: true, Utilization: 1, LedCount: testShardCount}, []Sample{{ShardRate: 2, LedCount: testShardCount}}, 0, 3)
 	}
 	require.Equal(t, 1.0, controller.GetShare())
 }
 
-func TestSlowNodeShedsWhileAllAreOverloaded(t *testing.T) {
-	require.InDelta(t, 1.0/3, newTestNode(3).advanceTime(confirmationCount*Interval, 1.0/3), 0.05)
+func TestLowRateWithIdleProcessorsIsNotTheNodesFault(t *testing.T) {
+	var controller Controller
+	peers := []Sample{{ShardRate: offeredRate, Utilization: 0.5, LedCount: testShardCount}}
+	for range 100 {
+		controller.Update(Sample{ShardRate: offeredRate / 10, Utilization: 0.8, IsBehind: true, LedCount: 8, PreferredCount: testShardCount}, peers, 0, 9)
+	}
+	require.Equal(t, 1.0, controller.GetShare())
+}
+
+func TestOnlyAFifthOfTheNodesShed(t *testing.T) {
+	node := newTestNode(0.6)
+	node.shedderCount = 2
+	require.Equal(t, 1.0, node.advanceTime(time.Minute, 0.2))
+	node.shedderCount = 1
+	require.Less(t, node.advanceTime(time.Minute, 0.2), 1.0)
 }
 
 func TestRecoveredNodeTakesItsWorkBackInSteps(t *testing.T) {
@@ -85,14 +100,17 @@ func TestRecoveredNodeTakesItsWorkBackInSteps(t *testing.T) {
 	require.Equal(t, 1.0, node.advanceTime(2*recoveryStepInterval, 1))
 }
 
-// The utilization of a node with a slow disk does not predict that it will fall behind again.
+// The utilization of a node under a CPU quota does not predict that it will wait for a processor again.
 func TestRelapsesBecomeRare(t *testing.T) {
 	var controller Controller
 	peers, shedCount := []Sample{{ShardRate: offeredRate, LedCount: testShardCount}}, 0
 	for range time.Hour / Interval {
 		share := controller.GetShare()
-		own := Sample{ShardRate: offeredRate * min(0.3/share, 1), IsBehind: share > 0.31, LedCount: CountKeptShards(share, testShardCount), PreferredCount: testShardCount}
-		if controller.Update(own, peers); controller.GetShare() < share {
+		own := Sample{IsBehind: share > 0.5, LedCount: CountKeptShards(share, testShardCount), PreferredCount: testShardCount}
+		if own.IsBehind {
+			own.Utilization = 1.25
+		}
+		if controller.Update(own, peers, 0, 3); controller.GetShare() < share {
 			shedCount++
 		}
 	}
