@@ -92,7 +92,13 @@ func (e *spanEncoder) encodeSpans(log *recentLog, spans []*recordHeader, sources
 	var outline Outline
 	e.fields.Reset(log.data)
 	e.encodedSpans = encodedSpans{sequence: e.sequence[:0], outlines: e.outlines[:0]}
+	for _, record := range spans[:min(spanPrefetchDistance, len(spans))] {
+		record.prefetchLongPayload()
+	}
 	for index, record := range spans {
+		if index+spanPrefetchDistance < len(spans) {
+			spans[index+spanPrefetchDistance].prefetchLongPayload()
+		}
 		if !outline.setRecord(record) {
 			return false
 		}

@@ -13,8 +13,11 @@ const (
 	maxPrefetchBytes          = 256 << 10
 	// maxPayloadPrefetchBytes is enough for the CPU to detect the sequential read of a longer payload.
 	maxPayloadPrefetchBytes = 1024
-	typicalFragmentBytes    = 128
-	maxPrefetchChainLength  = 4
+	// A pin loads the rest of a span that exceeds shortPayloadBytes while it works on the one spanPrefetchDistance before.
+	shortPayloadBytes      = 128
+	spanPrefetchDistance   = 2
+	typicalFragmentBytes   = 128
+	maxPrefetchChainLength = 4
 )
 
 // prefetchCursor is a position in the summary log's chain for a fingerprint.
@@ -55,7 +58,7 @@ func (r *Ring) GetPrefetchMisses() []model.Fingerprint { return r.prefetchMisses
 func (r *Ring) PrefetchWholeTraces(fingerprints []model.Fingerprint) {
 	r.overwritten.Prefetch(fingerprints...)
 	r.prefetchNewestRecords(fingerprints)
-	r.recent.prefetchRecords(r.prefetchPositions, func(position uint64, record *recordHeader) uint64 {
+	r.recent.prefetchRecords(r.prefetchPositions, shortPayloadBytes, func(position uint64, record *recordHeader) uint64 {
 		previous := followLink(position, record.previous)
 		if record.compacted || previous < r.recent.tail && record.summary.RecordCount > 1 {
 			r.prefetchFragmentBucket(record.traceID.Fingerprint())
@@ -136,7 +139,7 @@ func (r *Ring) prefetchOlderFragments(cursors []prefetchCursor) []prefetchCursor
 func (r *Ring) prefetchOldestTraces() int {
 	var positions [compactPrefetchTraceCount]uint64
 	traceCount := copy(positions[:], r.recent.getUncompactedTraces())
-	r.recent.prefetchRecords(positions[:traceCount], func(position uint64, record *recordHeader) uint64 {
+	r.recent.prefetchRecords(positions[:traceCount], maxPayloadPrefetchBytes, func(position uint64, record *recordHeader) uint64 {
 		if record.successor == 0 {
 			r.loadFragmentBuckets(record.traceID.Fingerprint())
 			return 0
@@ -147,7 +150,7 @@ func (r *Ring) prefetchOldestTraces() int {
 }
 
 // prefetchRecords loads the lists of records that start at positions and continue by getNext. It overwrites positions.
-func (l *recentLog) prefetchRecords(positions []uint64, getNext func(position uint64, record *recordHeader) uint64) {
+func (l *recentLog) prefetchRecords(positions []uint64, maxPayloadBytes uint32, getNext func(position uint64, record *recordHeader) uint64) {
 	for totalBytes := 0; len(positions) > 0 && totalBytes < maxPrefetchBytes; {
 		remaining := positions[:0]
 		for _, position := range positions {
@@ -156,7 +159,7 @@ func (l *recentLog) prefetchRecords(positions []uint64, getNext func(position ui
 				remaining = append(remaining, next)
 				prefetch.LoadValue(l.getRecord(next))
 			}
-			totalBytes += int(recordHeaderBytes) + record.prefetchPayload()
+			totalBytes += int(recordHeaderBytes) + record.prefetchPayload(maxPayloadBytes)
 		}
 		positions = remaining
 	}
@@ -164,13 +167,20 @@ func (l *recentLog) prefetchRecords(positions []uint64, getNext func(position ui
 
 // prefetchPayload loads the start of the payload and returns its length. It skips a span that a pin has read, which
 // compaction will probably discard.
-func (h *recordHeader) prefetchPayload() int {
+func (h *recordHeader) prefetchPayload(maxBytes uint32) int {
 	if h.pinState != pinNone && h.isSpan() {
 		return 0
 	}
-	start := h.getPayload()[:min(h.payloadBytes, maxPayloadPrefetchBytes)]
+	start := h.getPayload()[:min(h.payloadBytes, maxBytes)]
 	prefetch.LoadSlice(start)
 	return len(start)
+}
+
+// prefetchLongPayload loads what PrefetchWholeTraces has left out.
+func (h *recordHeader) prefetchLongPayload() {
+	if h.payloadBytes > shortPayloadBytes {
+		prefetch.LoadSlice(h.getPayload()[shortPayloadBytes:min(h.payloadBytes, maxPayloadPrefetchBytes)])
+	}
 }
 
 // prefetchAhead loads what a walk over the fragments from position reads several steps later.

@@ -101,6 +101,7 @@ func (r *Ring) deliverPositions(recentCount int) {
 	for index, position := range slices.Backward(reader.positions) {
 		var delivered *summary.Summary
 		if index < recentCount {
+			r.recent.getRecord(reader.positions[max(index-spanPrefetchDistance, 0)]).prefetchLongPayload()
 			delivered = r.deliverRecord(r.recent.getRecord(position))
 		} else {
 			delivered = r.deliverFragment(position)
@@ -128,7 +129,6 @@ func (r *Ring) collectRecentPositions(position uint64) {
 			return
 		}
 		r.reader.positions = append(r.reader.positions, position)
-		record.prefetchPayload()
 		record.pinState = max(record.pinState, pinRead)
 		position = followLink(position, record.previous)
 	}
