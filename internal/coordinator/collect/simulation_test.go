@@ -423,6 +423,7 @@ func TestRegressionSeedsOfTheStatus(t *testing.T) {
 		"expired host while an origin has no record": {38520, nil},
 		"lag that ends while a trace is overdue":     {101723, nil},
 		"exporter of a host of an overdue trace":     {40977, []func(*randomSchedule){deferTriggers}},
+		"short lag on an idle shard":                 {215714, []func(*randomSchedule){extendSchedule}},
 		"host that has missed a grant":               {58236, []func(*randomSchedule){deferTriggers}},
 	} {
 		t.Run(name, func(t *testing.T) { checkSchedule(t, test.seed, getBusyTick(test.seed), test.options...) })

@@ -31,3 +31,18 @@ func TestSlowHostAloneIsListedIfTheOthersHaveVerifiedALateRecord(t *testing.T) {
 		s.requireTrace(20*time.Second, "complete with 3 spans")
 	}
 }
+
+// d returns with a pin just before the status is due. The trace is pending until its report is folded.
+func TestOverdueTraceNamesAHostWhoseLagHasEnded(t *testing.T) {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.addVisit(s.b, s.addCall(simulatedCall{caller: s.root, sentAt: requestStart}, s.b), requestStart, 36*time.Second)
+	s.addVisit(s.d, s.addCall(simulatedCall{caller: s.root, isUnrecorded: true}, s.d), 35*time.Second, 35*time.Second+time.Millisecond)
+	s.triggerAfterRequest()
+	s.runUntil(34 * time.Second)
+	s.d.setConnected(false)
+	s.runUntil(41 * time.Second)
+	s.commitDelay, s.loadDelay = time.Second, 3*time.Second
+	s.d.setConnected(true)
+	s.requireTrace(2*time.Second, "incomplete with 2 spans, d unreachable")
+	s.requireTrace(10*time.Second, "complete with 3 spans")
+}

@@ -29,6 +29,7 @@ type journalEntry struct {
 	describedIncarnation uint64
 	logged               coverage.Silence
 	loggedAt             time.Duration
+	hasLagged            bool // Since loggedAt. See coverage.Silence.
 	// absence is not nil from the return of an expired host until it has answered the feed.
 	absence *absence
 	// wasSilent says that the host was behind at the election, and has not answered since.
@@ -236,10 +237,12 @@ func (t *Tracker) takeSilences(now time.Duration, watermark manifest.Proof) (cha
 			host.floor = host.floor.Union(watermark)
 		}
 		if host.needsUpdate(now, &silence) {
+			silence.HasLagged, host.hasLagged = host.hasLagged, false
 			host.logged, host.loggedAt = silence, now
 			changes = append(changes, silence)
 		}
-		if len(silence.Exceptions) > 0 {
+		if c := host.getCursor(); len(silence.Exceptions) > 0 {
+			host.hasLagged = host.hasLagged || !host.isInherited && c.lag+c.acknowledgedAt-c.drainedUntil >= coverage.MinUnreachableLag
 			j.silentHosts = append(j.silentHosts, host)
 		}
 	}

@@ -97,11 +97,11 @@ func decodeHandover(m *coveragepb.Handover) Handover {
 
 func encodeSilence(s Silence) *coveragepb.Silence {
 	exceptions := convertList(s.Exceptions, func(exception manifest.Exception) *manifestpb.Exception { return exception.ToMessage() })
-	return &coveragepb.Silence{Host: s.Host, FeedPosition: s.FeedPosition, IsListed: s.IsListed, Exceptions: exceptions}
+	return &coveragepb.Silence{Host: s.Host, FeedPosition: s.FeedPosition, IsListed: s.IsListed, HasLagged: s.HasLagged, Exceptions: exceptions}
 }
 
 func decodeSilence(m *coveragepb.Silence) Silence {
-	return Silence{Host: m.Host, FeedPosition: m.FeedPosition, IsListed: m.IsListed, Exceptions: convertList(m.Exceptions, manifest.ConvertException)}
+	return Silence{Host: m.Host, FeedPosition: m.FeedPosition, IsListed: m.IsListed, HasLagged: m.HasLagged, Exceptions: convertList(m.Exceptions, manifest.ConvertException)}
 }
 
 func encodeInterval(i Interval) *coveragepb.Interval {

@@ -31,6 +31,9 @@ import (
 // ForgottenHosts stands for hosts whose names the shard no longer knows.
 const ForgottenHosts = "(forgotten hosts)"
 
+// MinUnreachableLag is the lag from which an overdue trace lists a host for which the watermark still waits.
+const MinUnreachableLag = 2 * time.Second
+
 // Watermark is the progress of the fleet at one moment.
 type Watermark struct {
 	manifest.Proof
@@ -63,6 +66,8 @@ type Silence struct {
 	// IsListed says that the watermark has passed the host, so that Exceptions are open intervals. Otherwise the watermark waits for
 	// it, and its proof may be out of date.
 	IsListed bool
+	// HasLagged says that the host lagged by MinUnreachableLag during the silence that this one replaces.
+	HasLagged bool
 	// Exceptions is empty in an Update that ends the silence.
 	Exceptions []manifest.Exception
 }
@@ -142,13 +147,6 @@ func (l *Log) GetHandover() (_ Handover, exists bool) { return l.handover, len(l
 
 // GetSilences returns the hosts that are behind. The caller must not modify the result.
 func (l *Log) GetSilences() []Silence { return l.silences }
-
-// minUnreachableLag is the lag from which an overdue trace lists a host for which the watermark still waits.
-const minUnreachableLag = 2 * time.Second
-
-func (l *Log) isLagging(silence *Silence) bool {
-	return l.GetWatermark().Time-silence.Exceptions[0].Proof.ReadUntil >= minUnreachableLag
-}
 
 // GetClockJumps returns the corrections of the shard time. The caller must not modify the result.
 func (l *Log) GetClockJumps() []ClockJump { return l.clockJumps }
@@ -239,7 +237,7 @@ func (v View) ListOverdueExceptions(id model.TraceID, facts *manifest.Facts) []m
 	v.hasLaterIntervals = true
 	exceptions := v.AppendExceptions(nil, id, facts)
 	for _, silence := range v.log.silences {
-		if v.log.isLagging(&silence) {
+		if v.log.GetWatermark().Time-silence.Exceptions[0].Proof.ReadUntil >= MinUnreachableLag {
 			exceptions = append(exceptions, silence.Exceptions...)
 		}
 	}

@@ -76,9 +76,7 @@ func (l *Log) Apply(now time.Duration, stored Range, update *Update) *Log {
 		next.clockJumps = slices.Concat(l.clockJumps, update.ClockJumps)
 	}
 	next.applyLosses(now, stored.End, update)
-	if watermark.DueUntil > previous.DueUntil { // Otherwise the leader is new or was paused, and every host seems to lag.
-		next.addEndedLags(now, update)
-	}
+	next.addEndedLags(now, update)
 	next.applySilences(now, stored.End, update)
 	next.forgetVersions(now)
 	next.closed = next.closed[sort.Search(len(next.closed), func(index int) bool { return next.closed[index].Positions.End > stored.Start }):]
@@ -134,7 +132,7 @@ func (l *Log) addEndedLags(now time.Duration, update *Update) {
 	l.open = slices.Clip(l.open) // Earlier versions share it.
 	for _, changed := range update.Silences {
 		index, exists := slices.BinarySearchFunc(l.silences, changed.Host, func(silence Silence, host string) int { return strings.Compare(silence.Host, host) })
-		if !exists || l.silences[index].IsListed || !l.isLagging(&l.silences[index]) {
+		if !exists || l.silences[index].IsListed || !changed.HasLagged {
 			continue
 		}
 		for _, exception := range l.silences[index].Exceptions {

@@ -10,14 +10,12 @@
 package coveragepb
 
 import (
+	manifestpb "github.com/dalmora-pay/retrace/internal/revision/manifest/manifestpb"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	manifestpb "github.com/dalmora-pay/retrace/internal/revision/manifest/manifestpb"
 )
 
 const (
@@ -369,6 +367,7 @@ type Silence struct {
 	FeedPosition  uint64                  `protobuf:"varint,2,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
 	IsListed      bool                    `protobuf:"varint,3,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`
 	Exceptions    []*manifestpb.Exception `protobuf:"bytes,4,rep,name=exceptions,proto3" json:"exceptions,omitempty"`
+	HasLagged     bool                    `protobuf:"varint,5,opt,name=has_lagged,json=hasLagged,proto3" json:"has_lagged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +428,13 @@ func (x *Silence) GetExceptions() []*manifestpb.Exception {
 		return x.Exceptions
 	}
 	return nil
+}
+
+func (x *Silence) GetHasLagged() bool {
+	if x != nil {
+		return x.HasLagged
+	}
+	return false
 }
 
 type Interval struct {
@@ -620,14 +626,16 @@ const file_internal_revision_coverage_coveragepb_coverage_proto_rawDesc = "" +
 	"\awritten\x18\x01 \x01(\v2\x17.retrace.manifest.ProofR\awritten\x12#\n" +
 	"\rfeed_position\x18\x02 \x01(\x04R\ffeedPosition\x12\x1e\n" +
 	"\vgaps_due_at\x18\x03 \x01(\x12R\tgapsDueAt\x121\n" +
-	"\acurrent\x18\x04 \x01(\v2\x17.retrace.manifest.ProofR\acurrent\"\x9c\x01\n" +
+	"\acurrent\x18\x04 \x01(\v2\x17.retrace.manifest.ProofR\acurrent\"\xbb\x01\n" +
 	"\aSilence\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12#\n" +
 	"\rfeed_position\x18\x02 \x01(\x04R\ffeedPosition\x12\x1b\n" +
 	"\tis_listed\x18\x03 \x01(\bR\bisListed\x12;\n" +
 	"\n" +
 	"exceptions\x18\x04 \x03(\v2\x1b.retrace.manifest.ExceptionR\n" +
-	"exceptions\"\x86\x02\n" +
+	"exceptions\x12\x1d\n" +
+	"\n" +
+	"has_lagged\x18\x05 \x01(\bR\thasLagged\"\x86\x02\n" +
 	"\bInterval\x129\n" +
 	"\texception\x18\x01 \x01(\v2\x1b.retrace.manifest.ExceptionR\texception\x12\x16\n" +
 	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\x12#\n" +
