@@ -71,3 +71,17 @@ func TestReplayWaitsWhileItsConnectionHasABacklog(t *testing.T) {
 	f.runFor(waitingInterval)
 	require.True(t, f.GetHost("a").isSynced)
 }
+
+func TestSilentHostStopsBeingCurrentWithoutWaitingForAPeriodicRefresh(t *testing.T) {
+	f := newTrackerFixture()
+	f.isPaused = true
+	f.now += IdleInterval
+	f.SendDueSections(f.now, false)
+	header := f.sentSections[0].FeedHeader
+	f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: header, Stragglers: []model.Straggler{{ConnectionID: f.sessionCount}}})
+	limit := header.Time + maxResponsiveLag + f.GetInterval()
+	f.Refresh(limit-time.Millisecond, 0)
+	require.Less(t, f.GetCollectedTime(), header.Time)
+	f.Refresh(limit+time.Millisecond, 0)
+	require.Equal(t, header.Time, f.GetCollectedTime())
+}

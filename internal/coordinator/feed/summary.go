@@ -25,6 +25,8 @@ type summary struct {
 	refreshedAt, inputDelay                 time.Duration
 	isStale, areWaitsStale                  bool
 	areAllKeysReserved, areMostHostsCurrent bool
+	// currentUntil is the time at which the first current host that follows no gateway stops being one, unless it answers.
+	currentUntil time.Duration
 	// maxExportWait is the longest export wait.
 	maxExportWait time.Duration
 
@@ -40,7 +42,8 @@ type summary struct {
 // which acks may have waited at the leader, which is not the hosts' lag.
 func (t *Tracker) Refresh(now, inputDelay time.Duration) {
 	age := now - t.summary.refreshedAt
-	if age >= waitingInterval || t.summary.isStale && age >= refreshDelayPerHost*time.Duration(len(t.individuals)) {
+	isStale := t.summary.isStale || now-inputDelay > t.summary.currentUntil
+	if age >= waitingInterval || isStale && age >= refreshDelayPerHost*time.Duration(len(t.individuals)) {
 		t.refreshSummary(now, inputDelay)
 		t.discardExpiredOverwrites(now)
 	}
@@ -81,6 +84,7 @@ func (t *Tracker) refreshSummary(now, inputDelay time.Duration) {
 func (t *Tracker) classifyIndividuals(now, responsiveLag time.Duration) {
 	s := &t.summary
 	var lagging []*Host // Those that answer, but late.
+	s.currentUntil = manifest.MaxTime
 	currentCount := len(t.byKey) - len(t.individuals)
 	for _, host := range t.individuals {
 		host.lag = max(now-s.inputDelay-host.dueSince, 0)
@@ -103,6 +107,9 @@ func (t *Tracker) classifyIndividuals(now, responsiveLag time.Duration) {
 		if host.lag+host.acknowledgedAt-reportedUntil <= responsiveLag {
 			s.collectedUntil, s.current = min(s.collectedUntil, reportedUntil), s.current.Intersect(t.getProof(host))
 			currentCount++
+			if host.dueSince != manifest.MaxTime {
+				s.currentUntil = min(s.currentUntil, host.dueSince+responsiveLag-(host.acknowledgedAt-reportedUntil))
+			}
 		} else if host.isAwaited && !host.isResponsive && now-s.inputDelay-host.answeredAt < responsiveLag {
 			lagging = append(lagging, host)
 		}
