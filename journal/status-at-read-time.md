@@ -61,4 +61,7 @@ It also reaches a parked trace with no manifest, in 9 of 2,000 schedules. It fou
 | A resubmission whose load took over a minute renewed the key. | A whole trace listed a host that had failed since. | Only a new trigger needs fresh answers. |
 | A loss in the answer to a replay was dated from a section on the old clock. | An overflow listed its host in traces that were no longer watched. | It is dated from the host's own bound of the shard time. |
 
+Two recorded histories added three more. The export did not look again at a trace whose status changed while it was pending, and dated a superseded status after its successor.
+A request at the end of an outage was dated on the old clock, and so listed the faults of that whole outage.
+
 One kind of failure remains, in about 1 of 30,000 schedules: a trace with no span is triggered over 10 minutes after its request, and later drops its `not_found` entry (W24).

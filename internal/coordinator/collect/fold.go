@@ -148,7 +148,7 @@ func (e *Engine) applyRecords(t *trace, index int, received *receipt, report *mo
 
 // getReadTime returns a time before which the host did not read the report.
 func (e *Engine) getReadTime(t *trace, m *member, received *receipt, report *model.Report) time.Duration {
-	readAt := min(report.ShardTime, received.sectionTime)
+	readAt := min(report.ShardTime, e.tracker.CorrectTime(received.sectionTime))
 	if !m.isFetching { // Only a fetch is overtaken by a later ack.
 		readAt = max(readAt, received.acknowledgedAt)
 	}

@@ -87,3 +87,16 @@ func TestResubmissionWithASlowLoadChangesNoStatus(t *testing.T) {
 	s.requireTrace(s.loadDelay+20*time.Second, "complete with 1 spans")
 	require.Len(t, s.revisions, 1)
 }
+
+// The new leader commits the trigger, and gets its reports, before the ack that corrects its clock.
+func TestRequestAtTheEndOfAnOutageListsNoEarlierFaultOfThatOutage(t *testing.T) {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.addTriggeredRequest()
+	r := s.addRequest()
+	r.addVisit(s.a, nil, 60*time.Second, 61*time.Second)
+	s.scheduleAt(30*time.Second, func() { s.d.dropInput(time.Second) })
+	s.runOutage(time.Minute)
+	r.trigger("a")
+	s.runFor(20 * time.Second)
+	require.Equal(t, "complete with 1 spans", r.String(), "%q", s.history)
+}

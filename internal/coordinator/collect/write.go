@@ -131,7 +131,8 @@ func (c *collection) listAwaitedHosts() (names []string) {
 func (e *Engine) describeTrace(t *trace, gaps []manifest.Missing, hasStatus bool) *manifest.Manifest {
 	described, revision, facts, previous := &e.writeScratch.described, &e.writeScratch.revision, &t.facts, &t.previous
 	t.evidence.GetFacts(facts)
-	facts.Start = min(facts.Start, facts.DueFrom, cmp.Or(facts.DeferredAt, manifest.MaxTime)) // A late root with a wrong clock seems younger than its trigger.
+	triggeredAt := e.tracker.CorrectTime(min(facts.DueFrom, cmp.Or(facts.DeferredAt, manifest.MaxTime)))
+	facts.Start = min(facts.Start, triggeredAt) // A late root with a wrong clock seems younger than its trigger.
 	facts.IsEdgeRequest = len(gaps) == 0 && t.evidence.IsDatedEdgeRequest()
 	facts.WrittenAt, facts.ExportWait = e.now, e.exportWait
 

@@ -114,8 +114,11 @@ func (s *testSource) ReadFinished(_ context.Context, _ []model.TraceID, position
 	return visit(store.FinishedTrace{Revisions: revisions, ExportedCount: exportedCount, EndPosition: positions.End, IsUnsettled: !isFinal})
 }
 
-func (s *testSource) ReadStatus(_ context.Context, _ model.TraceID, endPosition int64) (*model.Revision, status.State, error) {
+func (s *testSource) ReadStatus(_ context.Context, id model.TraceID, endPosition int64) (*model.Revision, status.State, error) {
 	revisions := s.finished[endPosition-1]
+	if len(revisions) < len(s.histories[id]) {
+		return nil, s.getState(), nil
+	}
 	return new(revisions[len(revisions)-1]), s.getState(), nil
 }
 

@@ -199,7 +199,7 @@ func (r *logReader) readChangedSegment(ctx context.Context) error {
 	for index := 0; index < len(ids) && err == nil; index++ {
 		trace := waitingTrace{id: ids[index], positions: positions, changedSince: r.changedSince}
 		var isDone bool
-		if isDone, err = r.exportIfSettled(ctx, trace); err == nil && !isDone && !r.isWaiting(trace.id) {
+		if isDone, err = r.exportIfSettled(ctx, trace); err == nil && !isDone && !r.isWaiting(trace) {
 			r.postponeTrace(trace)
 		}
 	}
@@ -213,8 +213,9 @@ func (r *logReader) readChangedSegment(ctx context.Context) error {
 	return nil
 }
 
-func (r *logReader) isWaiting(id model.TraceID) bool {
-	return slices.ContainsFunc(r.waiting, func(trace waitingTrace) bool { return trace.id == id })
+// isWaiting reports whether r.waiting has that revision of the trace.
+func (r *logReader) isWaiting(trace waitingTrace) bool {
+	return slices.ContainsFunc(r.waiting, func(listed waitingTrace) bool { return listed.id == trace.id && listed.positions == trace.positions })
 }
 
 // addChange adds a status span if judged, which is the current form of stored, differs from what was exported.

@@ -14,13 +14,14 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/coverage"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/revision/status"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // addLiveRevision appends a trace with one span, whose period is the instant at.
 func (s *testSource) addLiveRevision(id model.TraceID, at time.Duration, gaps ...manifest.Missing) {
 	s.addRevision(id, model.StatusComplete, id.String())
-	revision := &s.histories[id][0]
+	revision := &s.histories[id][len(s.histories[id])-1]
 	stored, _ := manifest.Read(revision)
 	stored.IsLive, stored.Gaps = true, gaps
 	stored.Facts = manifest.Facts{Start: at, End: at, TriggeredAt: at, FedAt: at, WrittenAt: at, DueFrom: at, WaitStart: at}
@@ -116,4 +117,16 @@ func TestReturnOfAHostSendsTheStatusOfATraceThatWasPending(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestChangeOfAPendingRevisionWaitsBesideThatOfItsPredecessor(t *testing.T) {
+	id, source := model.TraceID{1}, newTestSource()
+	source.addRevision(id, model.StatusComplete, "first")
+	source.addLiveRevision(id, 3*time.Second)
+	source.pendingSince.Store(int64(time.Second)) // No watermark precedes it.
+	source.advanceWatermark(15 * time.Second)
+	reader := logReader{source: source, position: 2, version: 16 * time.Second, changed: coverage.Ranges{{Start: 1, End: 2}}}
+	reader.postponeTrace(waitingTrace{id: id, positions: catalog.Extent{Start: 0, End: 1}})
+	require.NoError(t, reader.readChangedSegment(t.Context()))
+	require.Len(t, reader.waiting, 2)
 }
