@@ -50,6 +50,8 @@ var (
 // unverified, and a check of complete traces would have none to check.
 const agentFaultDelay = 10 * time.Second
 
+const takeoverTimeout = 5 * time.Second
+
 // siteSplitName names the fault that also cuts off the first two agents.
 const siteSplitName = "partition together with two agents"
 
@@ -112,7 +114,12 @@ func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coord
 		return partitionNodes(node, cluster.Agents[0], cluster.Agents[1])
 	}}
 	upgrade := fault{"upgrade", faultUpgrade, func(node *localcluster.Node) func() {
-		reportError(node.Upgrade(t.Context()))
+		// An agent refuses a takeover after 5 s without any coordinator, which only a longer fault causes.
+		err := node.Upgrade(t.Context())
+		for deadline := time.Now().Add(*maxFaultTime); err != nil && *maxFaultTime > takeoverTimeout && time.Now().Before(deadline); {
+			err = node.Upgrade(t.Context())
+		}
+		reportError(err)
 		return func() {}
 	}}
 	drain := fault{"interrupted drain", faultOutage, func(node *localcluster.Node) func() {
