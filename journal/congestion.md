@@ -42,3 +42,6 @@ The share needed 2 s to fall to the part that was in use, and the store's queue 
 **Wrong guess: the worst link.** At full size, at `9666a374`, four of the nine machines had 25 to 50% stolen. Nothing collapsed, but the share stayed near its floor of a sixteenth, and 3.2 million traces
 drained at about 4,000/s, so the run was ended. The median delay was under 10 ms. Single links met a retransmission timeout, and each such spike cut the share to the load of that
 instant, which was often near zero between two segments. The signal is now the highest median of any node, the target is 100 ms, and the cut is to the recent peak.
+
+**Wrong guess: the worst node.** In `fleet-ordinary.yaml` on 21 coordinators at `a5b61222`, one starved node had a delay of about 100 ms, and all others under 30. Every shard's share fell to 0.2,
+and 64% of the storm was deferred. (That run is invalid: agent machines had up to 70% stolen.) The delay of one peer in eight now counts a quarter.

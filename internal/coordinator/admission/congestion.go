@@ -41,6 +41,9 @@ type congestion struct {
 func (c *congestion) addDelay(delay, elapsed time.Duration, load float64) {
 	decay := math.Exp2(-elapsed.Seconds() / peakHalfLife.Seconds())
 	c.peakDelay, c.peakLoad = max(delay, time.Duration(float64(c.peakDelay)*decay)), max(load, c.peakLoad*decay)
+	if c.peakLoad < minWindowShare/2 { // A smaller share would remove nothing.
+		delay = min(delay, targetNetworkDelay)
+	}
 	if c.calmTime += elapsed; delay > targetNetworkDelay/2 {
 		c.calmTime = 0
 	}

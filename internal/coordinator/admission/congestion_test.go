@@ -26,7 +26,8 @@ func TestCongestionDefersTheHeaviestNameAndRefusesNone(t *testing.T) {
 	backlogCount, _ := controller.CountGrantable()
 	require.Zero(t, backlogCount)
 
-	holdBacklog(controller, time.Minute, Backlog{DeferredTraces: 1, NetworkDelay: time.Second})
+	holdBacklog(controller, time.Minute, Backlog{CreditedTraces: minWindowTraces / 10, DeferredTraces: 1, NetworkDelay: time.Second})
+	require.InDelta(t, minWindowShare, controller.GetWindowShare(), 0.001)
 	backlogCount, _ = controller.CountGrantable()
 	require.Positive(t, backlogCount, "the backlog must drain at any delay")
 
@@ -52,6 +53,12 @@ func TestShareKeepsALinkBusyWithAShortQueue(t *testing.T) {
 	}
 	require.Less(t, worstDelay, 3*targetNetworkDelay)
 	require.Greater(t, utilization, 0.85)
+}
+
+func TestDelayOfAnIdleShardLeavesItsWindow(t *testing.T) {
+	controller := newRefusingController()
+	holdBacklog(controller, 10*time.Second, Backlog{CreditedTraces: 10, StoreDelay: 5 * time.Second})
+	require.InDelta(t, 1, controller.GetWindowShare(), 0.001)
 }
 
 func TestFewGrantsWhileMostHostsAreBehind(t *testing.T) {

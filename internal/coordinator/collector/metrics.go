@@ -77,7 +77,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		parkedTraces:     newShardGauge("parked_traces", "Stored traces that a led shard keeps in memory for their late spans."),
 		load:             newShardGauge("load_ratio", "Load of a led shard. The heaviest trigger name is deferred or refused from 1."),
 		windowShare:      newShardGauge("window_share_ratio", "Part of a led shard's window that congestion leaves to the heaviest trigger name and the backlog."),
-		worstDelay:       factory.NewGauge(prometheus.GaugeOpts{Name: "worst_network_delay_seconds", Help: "Highest network_delay_seconds of the nodes that have work."}),
+		worstDelay:       factory.NewGauge(prometheus.GaugeOpts{Name: "worst_network_delay_seconds", Help: "Highest network_delay_seconds of the nodes that have work. That of one in eight peers counts a quarter."}),
 		activeTraces:     newShardGauge("active_traces", "Traces of a led shard with a trigger or a report that is not stored yet."),
 		hostLag:          newShardGauge("host_lag_seconds", "Time by which the hosts of most traces are behind the feed or their input."),
 		backlogBytes:     newShardGauge("backlog_bytes", "Pinned bytes that a led shard has not stored yet."),

@@ -96,12 +96,12 @@ func measureSchedulingDelay(dueAt time.Time) time.Duration {
 // probeLinksLocked sends a probe or a keepalive on each link, and reports whether the node's health has changed.
 func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) (hasChanged bool) {
 	paths, probe := make([]*health.Path, 0, len(h.links)), wire.AppendProbe(nil, h.GetNetworkDelay())
-	var worstDelay time.Duration
+	var workingPaths []*health.Path
 	isCutOff := true
 	for _, l := range h.links {
 		isCutOff = isCutOff && l.silentTickCount >= silentLinkTicks
 		if l.path.IsPeerSlow = l.target.Slow; !l.target.Slow && l.silentTickCount < silentLinkTicks {
-			worstDelay = max(worstDelay, l.path.PeerDelay)
+			workingPaths = append(workingPaths, l.path)
 		}
 		if paths = append(paths, l.path); l.prober.takeSample(l.path, schedulingDelay) {
 			l.conn.Send(wire.Immediate, probe)
@@ -109,7 +109,7 @@ func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) 
 			l.conn.Send(wire.Paced, keepalive)
 		}
 	}
-	h.worstPeerDelay.Store(int64(worstDelay))
+	h.worstPeerDelay.Store(int64(health.GetWorstPeerDelay(workingPaths)))
 	if isCutOff { // A partition is no delay, also before its links end.
 		paths = nil
 	}
@@ -122,7 +122,7 @@ func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) 
 // GetNetworkDelay returns the median, over this node's links, of the round trip above its usual value.
 func (h *Hub) GetNetworkDelay() time.Duration { return time.Duration(h.networkDelay.Load()) }
 
-// GetWorstDelay returns the highest GetNetworkDelay of this node and its peers. It ignores the peers that carry no traffic: those that
+// GetWorstDelay returns the higher of GetNetworkDelay and health.GetWorstPeerDelay. It ignores the peers that carry no traffic: those that
 // are silent, or have shed their work.
 func (h *Hub) GetWorstDelay() time.Duration {
 	return max(h.GetNetworkDelay(), time.Duration(h.worstPeerDelay.Load()))

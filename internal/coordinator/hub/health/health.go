@@ -181,6 +181,17 @@ func (m *Monitor) GetDelay() time.Duration { return m.delay }
 // IsSlow reports whether work should avoid the node.
 func (m *Monitor) IsSlow() bool { return m.isSlow }
 
+// GetWorstPeerDelay returns the highest delay that the peers report. That of an outlier counts for less, because the cluster should rather
+// move its work than slow down to its pace.
+func GetWorstPeerDelay(paths []*Path) time.Duration {
+	const peersPerOutlier = 8
+	if len(paths) == 0 {
+		return 0
+	}
+	delays, last := sortValues(paths, func(p *Path) time.Duration { return p.PeerDelay }), len(paths)-1
+	return max(delays[last-len(paths)/peersPerOutlier], delays[last]/slowRatio)
+}
+
 func getLowerMedian(paths []*Path, getValue func(*Path) time.Duration) time.Duration {
 	return sortValues(paths, getValue)[(len(paths)-1)/2]
 }
