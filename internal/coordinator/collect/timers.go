@@ -5,8 +5,8 @@ import "time"
 const (
 	timerResolution = 5 * time.Millisecond
 	timerSlotCount  = 1024
-	// maxFireCount bounds one Tick, which the caller would otherwise take for a pause of the process.
-	maxFireCount = 1024
+	// maxFireCount bounds one Tick to tens of milliseconds, because the keys of committed triggers wait for its end.
+	maxFireCount = 128
 )
 
 // timerWheel holds one timer for each trace. An entry is stale unless the trace's timerTick is the tick of its slot,
