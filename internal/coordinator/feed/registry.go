@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -24,6 +25,10 @@ type addressOwners struct {
 // SetHost adds a host or replaces its registration.
 func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 	host := t.byKey[model.HashHostName(registration.Name)]
+	// Each new session repeats the registration, and listing the exceptions again takes time for every host.
+	if host == nil || !reflect.DeepEqual(host.Registration, registration) {
+		t.exceptions.discardUntil(manifest.MaxTime)
+	}
 	if host == nil {
 		host = t.addHost(now, registration.Name)
 	} else if host.HasLeft && !registration.HasLeft {
@@ -53,7 +58,6 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 		t.logLosses(host, host.bufferFloor)
 	}
 	t.summary.maxExportWait = max(t.summary.maxExportWait, host.ExportWait)
-	t.exceptions.discardUntil(manifest.MaxTime)
 	t.markChanged(host)
 	t.summary.isStale = true
 	return host

@@ -22,7 +22,6 @@ type Host struct {
 	info         atomic.Pointer[model.HostInfo]
 	hello        atomic.Pointer[wire.Hello]
 	status       atomic.Pointer[model.HostStatus]
-	messageCount atomic.Uint64
 	lastHeardAt  atomic.Pointer[time.Time]
 	gatewayID    atomic.Uint64 // Of the newest session.
 	isRegistered atomic.Bool
@@ -90,6 +89,3 @@ func (h *Host) GetHello() *wire.Hello { return h.hello.Load() }
 
 // GetStatus returns the agent's last heartbeat.
 func (h *Host) GetStatus() *model.HostStatus { return h.status.Load() }
-
-// CountMessages returns the number of messages received from the agent. A change shows that it is alive.
-func (h *Host) CountMessages() uint64 { return h.messageCount.Load() }

@@ -116,7 +116,6 @@ func (s *Session) receiveMessage(message wire.Message, batch *shardBatch) {
 	if !s.isOpen() {
 		return
 	}
-	s.Host.messageCount.Add(1)
 	var err error
 	switch message.Type {
 	case wire.TypeTriggerRequest, wire.TypeReport:

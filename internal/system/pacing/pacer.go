@@ -2,7 +2,7 @@
 // work on tens of items, so a busy sender flushes once per Period, and a quiet one does not wait.
 //
 // Busy senders flush at phases of the wall clock, in the order of a trigger's path, so that it waits only for the first of them.
-// Clock error costs only that saving. See journal/batching.md and journal/trigger-latency.md.
+// Clock error costs only that saving. See journal/batching.md and journal/feed-at-full-size.md.
 package pacing
 
 import "time"
