@@ -49,4 +49,5 @@ on the failed host. Each is one run, and the first four ran two at a time.
 | The pauses, alone | 1,924 | all | all | 18, 804 ms |
 | An agent runs a tenth of the time, alone | 1,874 | all | all | 62, 128 ms |
 
-A host is current until it lags by 500 ms, so the triggers of that first half second wait for it. With six hosts and single-span traces the slowest took 0.53 and 0.59 s.
+A host is current until it lags by 500 ms, so the triggers of that first half second wait for it. With single-span traces the slowest took 0.53 to 0.64 s, of which up to 100 ms was the period of the leader's check, since removed.
+The answers of 0.8 s are of requests that visit the paused host in the second after it resumes, while it still reads its input.

@@ -40,7 +40,7 @@ The simulation found these faults in the first version:
 | Exemption | Outcome |
 |---|---|
 | `isPendingAfterFault` | Removed. It was needed in 1 of 30,000 schedules: a host lagged for under 10 s, and returned while a trace was overdue. The log had forgotten the lag, so the trace named a healthy host. The log now keeps an ended lag for a minute. |
-| `mayBeInExporter` | Narrowed to a span that follows the trigger, or a host with no span in the trace. After a late trigger, an overdue trace lists its own hosts with a stock SDK (seed 40977). To list them after any late record was built and removed, because that is the false alarm of W11. |
+| `mayBeInExporter` | Narrowed. After a late trigger, an overdue trace with a gap lists its own hosts with a stock SDK (seed 40977). To list them after any late record, or with no gap, was built and removed: whole traces then named all their healthy hosts, which is the false alarm of W11. |
 | `mayHaveLostReport` | Kept. A marker that names its hosts was considered: it costs a log entry for each late report, of which a storm has about 2.3 per trace, and a reminder of a stored pin would still look like a late span. |
 
 Seed 38520 listed an expired host only for a dangling record, and not for an origin with no record. Both now count as a gap. Seed 58236 was a fault of the simulated host, which
@@ -64,4 +64,10 @@ It also reaches a parked trace with no manifest, in 9 of 2,000 schedules. It fou
 Two recorded histories added three more. The export did not look again at a trace whose status changed while it was pending, and dated a superseded status after its successor.
 A request at the end of an outage was dated on the old clock, and so listed the faults of that whole outage.
 
-One kind of failure remains, in about 1 of 30,000 schedules: a trace with no span is triggered over 10 minutes after its request, and later drops its `not_found` entry (W24).
+About 1 of 7,000 schedules still fails, none with a wrong `complete`:
+
+| Seeds | Failure |
+|---|---|
+| 13062, 202215 | A trace with no span is triggered over 10 minutes after its request, and later drops an entry of a host whose loss is older than that (W24). |
+| 302258 | After an outage, an overdue trace names a healthy host as `still_running` for 0.2 s. |
+| 308682 | Every host dies during an outage, so none corrects the shard time, and the 40 s count without the outage. |

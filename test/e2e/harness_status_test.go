@@ -125,17 +125,13 @@ var pendingTriggerEntry = client.Missing{
 }
 
 // waitForLastTrigger is waitForTrace for a trace that agent-0 has triggered repeatedly since startTime. The last trigger may still be in
-// its export wait when the status of the first is due (H12). It skips such a read only if each entry says that.
+// its export wait when the status of the first is due (H12). It skips such a read only if that is its only entry.
 func waitForLastTrigger(t *testing.T, coordinator *localcluster.Node, id client.TraceID, startTime time.Time) (trace *client.Trace) {
 	t.Helper()
 	const statusDeadline = 39 * time.Second
-	hasOtherCause := func(entry client.Missing) bool {
-		entry.Host = pendingTriggerEntry.Host // Each host of the trace with a stock SDK has such an entry.
-		return entry != pendingTriggerEntry
-	}
 	testutil.WaitUntil(t, "the last trigger is verified", func() bool {
 		trace = waitForTrace(t, coordinator, id)
-		return time.Since(startTime) < statusDeadline || len(trace.Missing) == 0 || slices.ContainsFunc(trace.Missing, hasOtherCause)
+		return time.Since(startTime) < statusDeadline || !slices.Equal(trace.Missing, []client.Missing{pendingTriggerEntry})
 	})
 	return trace
 }

@@ -107,11 +107,11 @@ func (s *randomSchedule) isActiveAtTimeout(r *simulatedRequest, missing manifest
 		r.hasVisit(func(visit *simulatedVisit) bool { return visit.host.Name == missing.Host })
 }
 
-// mayBeInExporter reports whether a stock span ended within its host's export wait of a status that says still_running, and it
-// follows the trigger or the trace has no span of that host. The 40 s leave no time to wait for it.
+// mayBeInExporter reports whether a stock span ended within its host's export wait of a status that says still_running, unless it
+// precedes the trigger, the trace has a gap, and that host has another span in it. The 40 s leave no time to wait for it.
 func (s *randomSchedule) mayBeInExporter(r *simulatedRequest, host *simulatedHost, span writtenSpan) bool {
 	return host.input == model.InputStock && span.endedAt > s.now-inputDelays[host.input]-2*time.Second &&
-		(span.endedAt > r.getVerifiedTime() || !slices.Contains(slices.Collect(maps.Values(r.spanHosts)), host.Name)) &&
+		(span.endedAt > r.getVerifiedTime() || !r.manifest.HasGap() || !slices.Contains(slices.Collect(maps.Values(r.spanHosts)), host.Name)) &&
 		slices.ContainsFunc(r.missing, func(missing manifest.Missing) bool { return s.isActiveAtTimeout(r, missing) })
 }
 

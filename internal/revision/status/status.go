@@ -111,7 +111,7 @@ func Judge(id model.TraceID, stored *manifest.Manifest, state State) Phase {
 		if newTrigger != nil || !handover.Current.Covers(&stored.Facts) || stored.ComputeStatus() == model.StatusComplete {
 			stored.Gaps = append(stored.Gaps, describeOverdue(stored, newTrigger))
 		}
-		if newTrigger != nil || handover.Current.VerifiedUntil < min(stored.Facts.TriggeredAt, stored.Facts.End) {
+		if stored.HasGap() && (newTrigger != nil || handover.Current.VerifiedUntil < min(stored.Facts.TriggeredAt, stored.Facts.End)) {
 			addExporterHosts(stored)
 		}
 		stored.Status = model.StatusIncomplete
@@ -159,8 +159,8 @@ func describeOverdue(stored *manifest.Manifest, newTrigger *model.Trigger) manif
 	return entry
 }
 
-// addExporterHosts follows describeOverdue. It names each other host of the trace with a stock SDK, whose exporter may still hold a span
-// that ended before the trigger.
+// addExporterHosts follows describeOverdue. It names each other host of the trace with a stock SDK, whose exporter may still hold
+// the absent span.
 func addExporterHosts(stored *manifest.Manifest) {
 	first := stored.Gaps[len(stored.Gaps)-1]
 	for index := range stored.Hosts {

@@ -22,7 +22,7 @@ from harness import (
     start_cluster,
 )
 
-TRACE_COUNT, ROUND_COUNT, SEED = 1000, 3, 2
+TRACE_COUNT, ROUND_COUNT, SEED = 1000, 3, 4
 
 
 def check_pin_capacity():
