@@ -87,6 +87,35 @@ The categories come from symbol names, and omit about 1%. The processors compute
 **What stands in the way.** No function but the encoder exceeds 6% of an agent. Even agents that cost nothing would leave 188 µs, or 71% of the budget. A
 further large gain needs fewer records, such as one per visit, which the clients would have to assemble.
 
+## The whole path, counted again
+
+`full-size-traces.yaml` with 24 hosts at 4,000/s on 4 cores of a loaded machine, from `perf` stacks of one run at `06ffaf85`. Fixed costs weigh more at this rate than at 20,000/s.
+
+| Step | What happens to the bytes | µs per trace |
+|---|---|---|
+| Queue to ring | 100 KB: 2 copies, 1 validation, 1 checksum | 113 |
+| Compaction of records that a pin holds | Only their headers are read | 31 |
+| Finding a pin's records | 13 headers for each visit, twice | 26 |
+| Field codec | 100 KB to 22 KB | 72 |
+| Pin, report and release | 22 KB: 6 copies, 1 checksum | 67 |
+| Agents' system calls and scheduler, and the rest | 1 copy | 87 |
+| Gateway and leader: sockets and frames | 3 copies in the kernel and 1 outside it, for two thirds of the bytes | 54 |
+| Leader's event loop | None | 56 |
+| Segment | 1 copy, 2 checksums | 15 |
+| Three replicas on tmpfs | 7 copies in the kernel, 2 checksums | 82 |
+| Indexes, Raft, the checker's reads, the scheduler and the rest | | 126 |
+
+No step decodes what another has encoded, apart from the span index, and no single step is over a sixth of the whole. The validation, the codec, the three replicas and the kernel's copies between them
+take about 210 µs of the target's 260.
+
+| Change | Result | Kept |
+|---|---|---|
+| A pin prefetches a long span while it encodes the second before it, not all spans of 64 traces at once | The pin path fell from 1.07 to 1.03 times the ingest path of the same run. No change in `BenchmarkPin`, whose records are cached. | Yes |
+| A segment examines its blocks after the copy, which prefetches them | The cache misses move to the copy. No measurable gain. | Yes |
+| The agent reads its triggers once per 20 ms, for fewer and larger drains | Agents 445 and 411 µs, against 421 and 430 | No |
+| Encode a visit as it leaves the queue, with no recent record | Not built. We estimate 100 µs, but only for visits that begin and end within one drain. Others would need a block for each drain, or their own staging log, which is what the recent log is. | |
+| `sendfile` from the leader's pack | Not built. About 20 µs, but only without TLS, and the replicas would wait for the leader's write. | |
+
 ## Hot hosts and large spans
 
 | Scenario | `f4a6daf` | Now | What binds |

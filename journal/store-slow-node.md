@@ -56,3 +56,35 @@ A write of 185 KB took the same, so this is waiting: two rounds in sequence, of 
 | `fdatasync`, `fallocate` or `O_DSYNC` | No gain. 24 writers that append 100 KB every 50 ms had medians of 0.8 to 1.4 ms with each, and with `fsync`, in three alternating runs on ext4. An append changes metadata in any case. |
 | Sync the parent directories once per shard, not for each new file | Chosen. A new fragment file takes two fsyncs in place of four. It was not timed by itself. |
 | Write the pack and the fragments at the same time | Not built. It would save up to the pack's 28%. But a page names its stripe, and has its place in the pack before the stripe can fail. The catalog would need redirections, and the fallback of a failed stripe to whole copies would be lost, so a shard with a majority could stop for want of other nodes. |
+
+## At full size
+
+`fleet-ordinary.yaml` at 60,000/s on 21 coordinators, one run. A segment had 750 KB of payloads and 610 KB for the pack.
+
+| Mean write | Encoding | Fragments | Wait for earlier segments | Pack | A Raft log's write and fsync |
+|---|---|---|---|---|---|
+| 92 ms | 7 ms | 48 ms | 3 ms | 33 ms | 1.8 ms |
+
+At 2,000/s the same cluster took 31 ms. The write path has no timer. `retrace_store_received_piece_seconds` splits a piece's time at its receiver: in a run of `fleet-brief.yaml` on 9 coordinators of 4 cores,
+a piece took 32 to 95 ms from its first byte to its last, and 2.5 to 3.5 ms to store. So the time is the network's, which on those machines is a tunnel that uses their processors.
+
+| Option | Result |
+|---|---|
+| CUBIC in place of BBR for the write streams | Five concurrent pieces of 640 KB over loopback took 3.8 to 4.4 ms with either. Not compared on real machines. |
+| Send the pack's bytes during the stripe, and their location after it | Not built. It needs no change of the catalog, but the last round trip remains. From the time at 2,000/s we estimate a gain of 20 ms, and none where bandwidth binds. |
+| Put payloads from 1 KB in the stripe, not from 4 KB | Not built. They are 18% of the packs' bytes, and would be sent 1.25 times in place of twice. |
+
+Later revisions were 75% of the packs' bytes in a local run of that scenario. Each repeats the manifest and the terms, 1.1 KB after compression, for 0.5 KB of spans.
+
+## A congested network
+
+With 100 KB traces at 60,000/s, the links of 9 coordinators saturated and the round trip rose to 1 s. One node then repeated 226 stripes for 373 finished writes. Each repetition
+sent all six pieces again, and each piece in flight had its own connection, which competed with Raft's one.
+
+| Change | Reason |
+|---|---|
+| No repetition and no avoidance while more than half of a stripe's pieces are pending | The cause is then the leader or the network. |
+| At most 2 MiB/s of repetitions for each node, after a burst of 32 MiB | That is about 3% of a node's writes in a storm. The burst covers the writes in flight when one node stops. |
+| At most 4 MiB of pieces in flight to each node | It bounds the connections, and keeps the queue in the process. A count of connections would limit small writes to slow disks. |
+
+The three were not measured one by one. An abandoned piece's connection is still closed, which drops its unsent bytes.
