@@ -68,6 +68,10 @@ A write of 185 KB took the same, so this is waiting: two rounds in sequence, of 
 At 2,000/s the same cluster took 31 ms. The write path has no timer. `retrace_store_received_piece_seconds` splits a piece's time at its receiver: in a run of `fleet-brief.yaml` on 9 coordinators of 4 cores,
 a piece took 32 to 95 ms from its first byte to its last, and 2.5 to 3.5 ms to store. So the time is the network's, which on those machines is a tunnel that uses their processors.
 
+A second run of `fleet-ordinary.yaml`, on machines with 0.8 of 8 cores stolen at the median and 3.4 at most, had writes of 142 ms at the start of the storm, and 4% of them were repeated. Its mean piece took 9 ms to transfer
+and 3 ms to store, while a stripe took about 75 ms. So a stripe there waits for the slowest of six nodes. Sending only that piece elsewhere, or one spare piece at once, needs a layout for each stripe in place of one for each blob,
+which is a change of the stored format. It was not built.
+
 | Option | Result |
 |---|---|
 | CUBIC in place of BBR for the write streams | Five concurrent pieces of 640 KB over loopback took 3.8 to 4.4 ms with either. Not compared on real machines. |
