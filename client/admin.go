@@ -23,6 +23,12 @@ func (c *Client) Initialize(ctx context.Context, shardCount, replicaCount int) e
 	return c.callAdmin(ctx, "init", map[string]any{"shards": shardCount, "replicas": replicaCount}, nil)
 }
 
+// SplitShards doubles the shard count to shardCount, and succeeds at once if that is the count. Triggers and reads wait for a few seconds.
+// Status 503 means that a coordinator is not ready, and the call may be repeated.
+func (c *Client) SplitShards(ctx context.Context, shardCount int) error {
+	return c.callAdmin(ctx, "split", map[string]any{"shards": shardCount}, nil)
+}
+
 // AddCoordinator adds the running coordinator with this cluster address. Replicas move after the call returns.
 func (c *Client) AddCoordinator(ctx context.Context, address string) error {
 	return c.callAdmin(ctx, "add", map[string]any{"address": address}, nil)

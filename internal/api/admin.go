@@ -18,6 +18,7 @@ const maxAdminRequestBytes = 4 << 10
 // Membership is the part of *membership.Cluster that operators call.
 type Membership interface {
 	Initialize(ctx context.Context, shardCount, replicaCount int) error
+	SplitShards(ctx context.Context, shardCount int) error
 	AddNode(ctx context.Context, address string) error
 	RemoveNode(ctx context.Context, name string) error
 	ReplaceNode(ctx context.Context, name, newAddress string) error
@@ -46,6 +47,8 @@ func (e endpoints) runAdminOperation(writer http.ResponseWriter, request *http.R
 	switch operation {
 	case "init":
 		err = e.Membership.Initialize(ctx, body.Shards, body.Replicas)
+	case "split":
+		err = e.Membership.SplitShards(ctx, body.Shards)
 	case "add":
 		err = e.Membership.AddNode(ctx, body.Address)
 	case "remove":

@@ -54,6 +54,8 @@ type Dependencies struct {
 	Metrics    *prometheus.Registry
 	// Budget limits the processors that convert traces.
 	Budget *budget.Budget
+	// PrepareContext, unless it is nil, returns the context of each request.
+	PrepareContext func(context.Context) context.Context
 }
 
 type endpoints Dependencies
@@ -113,7 +115,13 @@ func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
 	httpapi.RegisterMonitoring(mux, guard, e.Metrics, e.Backend.CheckReady)
 	httpapi.RegisterFallback(mux)
 	webui.Register(mux)
-	return httpapi.WithAdvice(escapeJaegerService(mux), e.Backend.GetRecoveryAdvice)
+	handler := httpapi.WithAdvice(escapeJaegerService(mux), e.Backend.GetRecoveryAdvice)
+	if e.PrepareContext == nil {
+		return handler
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		handler.ServeHTTP(writer, request.WithContext(e.PrepareContext(request.Context())))
+	})
 }
 
 // endpoint is a handler that returns an error instead of writing it. It returns nil once it has started a response.

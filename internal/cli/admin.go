@@ -47,6 +47,7 @@ func newAdminCommand() *cobra.Command {
 	return newParentCommand("admin", "Create credentials, create a cluster and change its members and settings",
 		newCredentialsCommand(),
 		newInitCommand(),
+		newSplitCommand(),
 		newSettingsCommand(),
 		newClientCommand("add CLUSTER_ADDRESS", "Add a running coordinator", func(ctx context.Context, s *session) error {
 			return s.confirmResult(s.client.AddCoordinator(ctx, s.arguments[0]), movingReplicasMessage)
@@ -86,10 +87,20 @@ func newInitCommand() *cobra.Command {
 		}
 		return s.confirmResult(err, "The cluster is created.")
 	})
-	command.Flags().IntVar(&shardCount, "shards", 0, "count of shards, which cannot change later (default: 4 per coordinator)")
+	command.Flags().IntVar(&shardCount, "shards", 0, "count of shards, which 'split' can double later (default: 4 per coordinator)")
 	command.Flags().IntVar(&replicaCount, "replicas", 0, "replicas per shard (default: 3, or the count of coordinators if that is lower)")
 	command.Flags().BoolVar(&ifNeeded, "if-needed", false, "succeed if the cluster already exists")
 	return command
+}
+
+func newSplitCommand() *cobra.Command {
+	return newClientCommand("split SHARD_COUNT", "Double the count of shards to SHARD_COUNT", func(ctx context.Context, s *session) error {
+		shardCount, err := strconv.Atoi(s.arguments[0])
+		if err != nil {
+			return fmt.Errorf("SHARD_COUNT is %q, expected an integer", s.arguments[0])
+		}
+		return s.confirmResult(s.client.SplitShards(ctx, shardCount), fmt.Sprintf("The cluster has %d shards. Start the next backup in a new directory.", shardCount))
+	})
 }
 
 func newForceRecoveryCommand() *cobra.Command {

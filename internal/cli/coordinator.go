@@ -56,6 +56,7 @@ func (config *coordinatorConfig) runCoordinator(ctx context.Context, logger *slo
 	defer server.Close()
 	server.Serve(api.Dependencies{
 		Backend: node, Storage: node, Export: node, Membership: node.Membership(), Metrics: registry, Budget: config.node.Budget,
+		PrepareContext: node.PinShardCount,
 	}, logger)
 	logger.Info("coordinator started", "api_address", config.api.Address, "cluster_address", config.node.ClusterAddress)
 	for {

@@ -56,6 +56,11 @@ func (r *replica) readBackupChunk(ctx context.Context, request backupRequest) ([
 }
 
 func (r *replica) importPages(ctx context.Context, request importRequest) (store.ImportResult, error) {
+	for index := range request.pages {
+		if err := r.checkOwnership(request.pages[index].Header.TraceID); err != nil {
+			return store.ImportResult{}, err
+		}
+	}
 	return r.store.Import(ctx, request.pages, request.options)
 }
 
@@ -143,7 +148,7 @@ func (n *Node) ImportPages(ctx context.Context, pages []segment.Page, sourceClus
 	}
 	var mutex sync.Mutex
 	getID := func(page *segment.Page) model.TraceID { return page.Header.TraceID }
-	err = forEachShardOf(ctx, n, pages, getID, func(ctx context.Context, shard int, pages []segment.Page) error {
+	err = forEachShardOf(ctx, n, pages, getID, false, func(ctx context.Context, shard int, pages []segment.Page) error {
 		var refusal error
 		err := n.callLeader(ctx, shard, func(node membership.Node) error {
 			result, err := n.importOnNode(ctx, node, shard, importRequest{pages, options})

@@ -43,18 +43,26 @@ func (r *replica) purgeDeletedTraces(ctx context.Context, _ struct{}) ([]string,
 	return silentNodes, errors.Join(expiredErr, err)
 }
 
-// forEachShardOf calls process concurrently for each shard that has elements, with those elements in their order.
+// forEachShardOf calls process concurrently for each shard that has elements, with those elements in their order. With includesCopies, an
+// element also goes to the shards that may have kept a copy of its trace in a split.
 func forEachShardOf[Element any](
-	ctx context.Context, n *Node, elements []Element, getID func(*Element) model.TraceID, process func(context.Context, int, []Element) error,
+	ctx context.Context, n *Node, elements []Element, getID func(*Element) model.TraceID, includesCopies bool,
+	process func(context.Context, int, []Element) error,
 ) error {
-	shards, err := n.listShardIndexes()
-	if err != nil {
-		return err
+	ctx = n.PinShardCount(ctx)
+	topology := n.cluster.GetTopology()
+	if topology == nil {
+		return errNotInitialized
+	}
+	stride := len(topology.Shards)
+	if includesCopies {
+		stride = topology.GetOriginalShardCount()
 	}
 	elementsByShard := make(map[int][]Element)
 	for index := range elements {
-		shard := getID(&elements[index]).Shard(len(shards))
-		elementsByShard[shard] = append(elementsByShard[shard], elements[index])
+		for shard := getID(&elements[index]).Shard(stride); shard < len(topology.Shards); shard += stride {
+			elementsByShard[shard] = append(elementsByShard[shard], elements[index])
+		}
 	}
 	return readShards(ctx, slices.Collect(maps.Keys(elementsByShard)), func(ctx context.Context, shard int) error {
 		return process(ctx, shard, elementsByShard[shard])
@@ -66,7 +74,7 @@ func (n *Node) DeleteTraces(ctx context.Context, ids []model.TraceID) error {
 	getID := func(id *model.TraceID) model.TraceID { return *id }
 	var mutex sync.Mutex
 	deletedAt := time.Now().UnixMicro()
-	err := forEachShardOf(ctx, n, ids, getID, func(ctx context.Context, shard int, ids []model.TraceID) error {
+	err := forEachShardOf(ctx, n, ids, getID, true, func(ctx context.Context, shard int, ids []model.TraceID) error {
 		response, err := runOnLeader(ctx, n, deleteOperation, shard, ids)
 		mutex.Lock()
 		defer mutex.Unlock()

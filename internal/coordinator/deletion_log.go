@@ -166,7 +166,7 @@ func (n *Node) RepeatDeletions(ctx context.Context) error {
 
 func (n *Node) repeatTombstones(ctx context.Context, tombstones []catalog.Tombstone) error {
 	getID := func(tombstone *catalog.Tombstone) model.TraceID { return tombstone.TraceID }
-	return forEachShardOf(ctx, n, tombstones, getID, func(ctx context.Context, shard int, tombstones []catalog.Tombstone) error {
+	return forEachShardOf(ctx, n, tombstones, getID, true, func(ctx context.Context, shard int, tombstones []catalog.Tombstone) error {
 		for batch := range slices.Chunk(tombstones, tombstonesPerRequest) {
 			if _, err := runOnLeader(ctx, n, repeatDeletionsOperation, shard, batch); err != nil {
 				return err

@@ -40,6 +40,8 @@ type shardOperation[Request, Response any] struct {
 type forwardedRequest[Request any] struct {
 	Shard   int
 	Request Request
+	// ShardCount is the count by which the sender has chosen Shard. With zero, only the receiver's own count is checked.
+	ShardCount int `json:",omitempty"`
 	// CanFailOver says that the sender asks another replica after an error, so the request waits for no repair of an index.
 	CanFailOver bool
 }
@@ -83,7 +85,7 @@ func (o shardOperation[Request, Response]) run(
 				return response, repeated, nil
 			}
 			repeated = repeated || !errors.Is(err, peerrpc.ErrNotStarted) && !errors.Is(err, syscall.ECONNREFUSED)
-			if isExpired := time.Now().After(deadline); isExpired || ctx.Err() != nil {
+			if isExpired := time.Now().After(deadline); isExpired || ctx.Err() != nil || n.checkPinnedCount(ctx) != nil {
 				if isExpired {
 					n.attempts.unavailableShards.Store(shard, true)
 				}
@@ -113,7 +115,10 @@ func (o shardOperation[Request, Response]) makeAttempt(
 	ctx context.Context, n *Node, node membership.Node, forwarded forwardedRequest[Request],
 ) (response Response, err error) {
 	target, isRemote := attemptTarget{path: o.path, shard: forwarded.Shard}, node.Name != n.cluster.GetSelf().Name
-	if isRemote {
+	if err := n.checkPinnedCount(ctx); err != nil {
+		return response, fmt.Errorf("%w: %w", peerrpc.ErrNotStarted, err)
+	}
+	if forwarded.ShardCount = n.getShardCount(ctx); isRemote {
 		target.address = node.Address
 	}
 	if err := n.attempts.startAttempt(target); err != nil {
@@ -156,12 +161,16 @@ func (o shardOperation[Request, Response]) runLocally(
 	}
 	prepareCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	if err := o.prepare(replica, prepareCtx); err != nil {
+	before := replica.fence.Load()
+	if err := cmp.Or(o.prepare(replica, prepareCtx), replica.checkShardCount(forwarded.ShardCount)); err != nil {
 		return response, fmt.Errorf("%w: %w", peerrpc.ErrNotStarted, err)
 	}
 	onPrepared()
 	if forwarded.CanFailOver {
 		ctx = indexer.WithFailover(ctx)
 	}
-	return o.serve(replica, ctx, forwarded.Request)
+	if response, err = o.serve(replica, ctx, forwarded.Request); err == nil && replica.fence.Load() != before {
+		err = errFenced // The answer may lack the traces that the shard has given away.
+	}
+	return response, err
 }

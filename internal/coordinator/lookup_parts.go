@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -101,7 +102,7 @@ func (n *Node) openLocalParts(ctx context.Context, request partsRequest) (model.
 		revisions, err := replica.store.LookupLazily(ctx, request.TraceID)
 		return [][]model.Revision{revisions}, err
 	})
-	if err != nil {
+	if err := cmp.Or(err, replica.checkOwnership(request.TraceID)); err != nil {
 		return model.StoredTrace{}, err
 	}
 	return traces[0], nil

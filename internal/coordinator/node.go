@@ -52,6 +52,7 @@ type Node struct {
 	triggerHistory    triggerHistory
 	pauses            pauseDetector
 	leadershipChanged wait.Signal
+	collectorAwaited  wait.Signal
 	tombstonesLogged  wait.Signal
 	cancel            context.CancelFunc
 	goroutines        sync.WaitGroup
@@ -72,7 +73,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	config.BroadcastBytesPerSecond = cmp.Or(config.BroadcastBytesPerSecond, defaultBroadcastBytesPerSecond)
 	node := &Node{
 		config: config, logger: logger, network: network, queries: query.NewEngine(config.Budget), indexScheduler: spanindex.NewScheduler(),
-		metrics: collector.NewMetrics(registry), leadershipChanged: wait.NewSignal(), tombstonesLogged: wait.NewSignal(),
+		metrics: collector.NewMetrics(registry), leadershipChanged: wait.NewSignal(), tombstonesLogged: wait.NewSignal(), collectorAwaited: wait.NewSignal(),
 	}
 	node.work.Store(&workShare{share: 1})
 	node.hub = hub.New(agentRouter{node}, network.DialStream, &node.clock, logger)
@@ -113,6 +114,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	node.goroutines.Go(func() { node.reportAdmissions(ctx) })
 	node.goroutines.Go(func() { node.followCondition(ctx) })
 	node.goroutines.Go(func() { node.followShare(ctx) })
+	node.goroutines.Go(func() { node.followFences(ctx) })
 	node.goroutines.Go(func() { node.repeatOwnDeletions(ctx) })
 	node.goroutines.Go(func() { node.triggerHistory.sampleCounts(ctx, node.metrics) })
 	node.goroutines.Go(func() {

@@ -140,8 +140,8 @@ func (s queryShard) ListParts(ctx context.Context, selection *spanindex.Selectio
 
 func (s queryShard) ReadTraces(ctx context.Context, ids []model.TraceID, endPositions []int64, withData bool) ([]model.StoredTrace, error) {
 	endPosition := int64(math.MaxInt64)
-	if s.shardIndex < len(endPositions) {
-		endPosition = endPositions[s.shardIndex]
+	if len(endPositions) > 0 {
+		endPosition = endPositions[s.shardIndex%len(endPositions)]
 	}
 	var readCount int
 	traces, err := s.getTraces(ids, func() ([][]model.Revision, error) {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -33,16 +34,37 @@ type replica struct {
 	leadership atomic.Pointer[leadership]
 	collectors sync.WaitGroup
 
+	fence       atomic.Pointer[fence]
+	leadingTerm atomic.Uint64 // Of Raft, or zero. A fence keeps such a leader from having a collector.
+
+	// mutex is held while the state changes, or a collector starts.
+	mutex         sync.Mutex
 	throughput    admission.Throughput
 	timeAppliedAt time.Time // When the replica last received a shard time.
 	command       shard.Command
 }
 
 func (r *replica) Apply(index, term uint64, entry []byte) {
-	if err := r.command.Decode(entry); err != nil {
-		r.group.Halt(fmt.Errorf("entry %d: %w", index, err))
-		return
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current := r.fence.Load()
+	command, _, err := cutFence(entry)
+	if command == nil && err == nil {
+		err = r.command.Decode(entry)
 	}
+	switch {
+	case err != nil:
+		r.group.Halt(fmt.Errorf("entry %d: %w", index, err))
+	case command != nil:
+		if next := current.applyCommand(command, index, term); next != current {
+			r.setFenceLocked(next)
+		}
+	case !current.IsActive:
+		r.applyCommandLocked(index, term)
+	}
+}
+
+func (r *replica) applyCommandLocked(index, term uint64) {
 	triggerCount := len(r.command.Submissions)
 	r.node.clock.AddItems(triggerCount)
 	r.State.Apply(index, term, &r.command)
@@ -66,16 +88,46 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 	}
 }
 
+func (r *replica) Snapshot() ([]byte, error) {
+	snapshot, err := r.State.Snapshot()
+	if current := r.fence.Load(); current.ShardCount > 0 {
+		snapshot = append(current.encode(), snapshot...)
+	}
+	return snapshot, err
+}
+
 func (r *replica) Restore(snapshot []byte) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.timeAppliedAt = time.Now()
-	return r.State.Restore(snapshot)
+	restored, snapshot, err := cutFence(snapshot)
+	if err == nil {
+		err = r.State.Restore(snapshot)
+	}
+	if err == nil {
+		r.setFenceLocked(cmp.Or(restored, new(fence)))
+	}
+	return err
 }
 
 func (r *replica) SetLeadership(term uint64, leading bool) {
-	if previous := r.leadership.Swap(nil); previous != nil {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !leading {
+		term = 0
+	}
+	r.leadingTerm.Store(term)
+	r.updateCollectorLocked()
+}
+
+// updateCollectorLocked runs a collector while the replica leads, has no fence, and gets only the messages of its own traces.
+func (r *replica) updateCollectorLocked() {
+	current, term := r.fence.Load(), r.leadingTerm.Load()
+	if previous := r.leadership.Load(); previous != nil && (previous.term != term || current.IsActive) {
+		r.leadership.Store(nil)
 		previous.Stop()
 	}
-	if leading {
+	if term != 0 && current.allowsWrites(term) && r.leadership.Load() == nil && r.node.hub.UsesShardCount(current.getShardCount(r.node.cluster.GetTopology())) {
 		collector.Start(collector.Options{
 			Shard: r.shardIndex, Term: term, Group: r.group, State: r.State, Store: r.store, Hub: r.node.hub, Clock: &r.node.clock,
 			ShardCount: replicaHost{r.node}.GetStorageTopology().ShardCount, ShardEpoch: r.timeAppliedAt.Add(-r.GetTime()),
@@ -85,16 +137,28 @@ func (r *replica) SetLeadership(term uint64, leading bool) {
 		}, func(started *collector.Collector) { r.leadership.Store(&leadership{started, term}) }, &r.collectors)
 	}
 	r.node.leadershipChanged.Notify()
+	r.node.collectorAwaited.Notify()
 }
 
-// storeGroup implements store.Group.
-type storeGroup struct{ group *raftgroup.Group }
+// storeGroup implements store.Group. A fence ends its term as leader.
+type storeGroup struct {
+	group *raftgroup.Group
+	fence *atomic.Pointer[fence]
+}
 
 func (g storeGroup) ProposeAndWait(ctx context.Context, command []byte) error {
-	return g.group.ProposeAndWait(ctx, (&shard.Command{StoreCommand: command}).Encode())
+	before := g.fence.Load()
+	if before.IsActive {
+		return errFenced
+	}
+	err := g.group.ProposeAndWait(ctx, (&shard.Command{StoreCommand: command}).Encode())
+	if g.fence.Load().Attempt != before.Attempt { // The command may have been skipped.
+		return errFenced
+	}
+	return err
 }
 
-func (g storeGroup) IsLeading() bool { return g.group.GetStatus().Leading }
+func (g storeGroup) IsLeading() bool { return g.GetLeadingTerm() != 0 }
 
 func (g storeGroup) GetReplicas() (replicas []store.Replica) {
 	for _, member := range g.group.GetStatus().Members {
@@ -107,14 +171,13 @@ func (g storeGroup) GetReplicas() (replicas []store.Replica) {
 type replicaHost struct{ node *Node }
 
 func (h replicaHost) OpenReplica(shardIndex int, directory string, group *raftgroup.Group) (raftgroup.StateMachine, error) {
-	shardStore, err := h.node.store.OpenShard(shardIndex, directory, group.GetClusterID(), storeGroup{group})
+	opened := &replica{node: h.node, shardIndex: shardIndex, group: group, timeAppliedAt: time.Now(), throughput: admission.NewThroughput(time.Now())}
+	opened.fence.Store(new(fence))
+	shardStore, err := h.node.store.OpenShard(shardIndex, directory, group.GetClusterID(), storeGroup{group, &opened.fence})
 	if err != nil {
 		return nil, err
 	}
-	opened := &replica{
-		State: shard.NewState(shardStore), node: h.node, shardIndex: shardIndex, group: group, store: shardStore,
-		timeAppliedAt: time.Now(), throughput: admission.NewThroughput(time.Now()),
-	}
+	opened.State, opened.store = shard.NewState(shardStore), shardStore
 	if err := opened.openSpanIndex(directory); err != nil {
 		shardStore.Close()
 		return nil, err

@@ -48,7 +48,7 @@ func (n *Node) callLeader(ctx context.Context, shardIndex int, call func(members
 				failure = fmt.Errorf("shard %d cannot answer: coordinator %s: %w", shardIndex, node.Name, err)
 			}
 		}
-		if time.Now().After(deadline) || !wait.Sleep(ctx, retryInterval) {
+		if time.Now().After(deadline) || n.checkPinnedCount(ctx) != nil || !wait.Sleep(ctx, retryInterval) {
 			return failure
 		}
 	}
@@ -70,6 +70,7 @@ func (h replicaHost) GetStorageTopology() store.Topology {
 	result := store.Topology{LocalAddress: h.node.cluster.GetSelf().Address}
 	if topology := h.node.cluster.GetTopology(); topology != nil {
 		result.ShardCount, result.ReplicaCount = len(topology.Shards), len(topology.Shards[0])
+		result.OriginalShardCount = topology.GetOriginalShardCount()
 		for _, node := range topology.Nodes {
 			result.Members = append(result.Members, store.Member{Name: node.Name, Zone: node.Zone, Address: node.Address})
 		}
@@ -102,7 +103,7 @@ func (h replicaHost) GetLastWriteTime(shardIndex int) time.Time {
 }
 
 func (g storeGroup) GetLeadingTerm() uint64 {
-	if status := g.group.GetStatus(); status.Leading {
+	if status := g.group.GetStatus(); status.Leading && g.fence.Load().allowsWrites(status.Term) {
 		return status.Term
 	}
 	return 0

@@ -129,6 +129,7 @@ type Query struct {
 	// After continues a search. Results are in the order of Cursor.Compare.
 	After *Cursor
 	// EndPositions holds a log position for each shard, or is nil. The search ignores the revisions from that position on.
+	// A shard that a later split has created uses the position of its ancestor.
 	EndPositions []int64 `json:",omitempty"`
 	Limit        int
 }

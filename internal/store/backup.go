@@ -223,7 +223,7 @@ func (s *Shard) readSegments(
 			pages, largePages, err = s.readPagesSeparately(ctx, &reader, pack, offset)
 		}
 		for index := 0; index < len(pages) && err == nil; index++ {
-			if id := pages[index].Header.TraceID; !state.IsDeleted(id) && pages[index].Header.Revision != discardedRevision {
+			if id := pages[index].Header.TraceID; !state.IsHidden(id) && pages[index].Header.Revision != discardedRevision {
 				trace := tracePages{firstPosition: pack.Position + offset + header.Length - 1, largePage: largePages[index]}
 				if hasLoss {
 					trace.segmentLoss, err = s.findLosses(ctx, &reader, id)

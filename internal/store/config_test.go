@@ -27,6 +27,7 @@ func TestInvalidConfigNamesTheFlag(t *testing.T) {
 	} {
 		node, err := NewNode(config, replica.name, nil, http.NewServeMux(), slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 		if err == nil {
+			node.coordinator = replica
 			_, err = node.OpenShard(0, replica.directory, "cluster", replica)
 		}
 		if err == nil || !strings.Contains(err.Error(), expected) {

@@ -39,7 +39,7 @@ func (s *Shard) CommitExportPosition(ctx context.Context, position int64) error 
 }
 
 // ListRefusals returns the traces that the export destination refused.
-func (s *Shard) ListRefusals() catalog.Refusals { return s.getCatalog().Refusals }
+func (s *Shard) ListRefusals() catalog.Refusals { return s.getCatalog().ListOwnRefusals() }
 
 // ChangeRefusals commits a change of that list.
 func (s *Shard) ChangeRefusals(ctx context.Context, change catalog.RefusalChange) error {

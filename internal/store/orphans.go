@@ -90,7 +90,17 @@ func (s *Shard) findExpiredPages(ctx context.Context, state *catalog.Catalog, pa
 
 // findFirstLivePosition returns a position below which every page of the trace has expired.
 func (s *Shard) findFirstLivePosition(ctx context.Context, id model.TraceID) (int64, error) {
-	traces, state, err := s.readCurrentTraces(ctx, []model.TraceID{id}, nil)
+	var traces []tracePages
+	var state catalog.Catalog
+	err := s.readIndexed(ctx, func(current *catalog.Catalog) error {
+		state = *current
+		state.Partition = catalog.Partition{} // The copy of a trace that a split has given away expires as the trace does.
+		locations, err := s.index.FindPages(&state, []model.TraceID{id})
+		if err == nil {
+			traces, err = s.readTracesWithin(ctx, &state, []model.TraceID{id}, locations, nil)
+		}
+		return err
+	})
 	switch {
 	case err != nil || ctx.Err() != nil: // In a lost extent, a canceled read looks like an absent page.
 		return 0, errors.Join(err, ctx.Err())

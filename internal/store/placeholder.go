@@ -50,7 +50,7 @@ func getPlaceholderVersion(state *catalog.Catalog, pack catalog.Pack) (version i
 	for _, loss := range pack.Losses {
 		version++
 		for _, id := range loss.TraceIDs {
-			if state.IsDeleted(id) {
+			if state.IsHidden(id) {
 				version++
 			}
 		}

@@ -290,7 +290,7 @@ func (s *Shard) findEmptySegments(ctx context.Context, reader segment.PackReader
 		if offset < 0 || reader.Read(ctx, id, offset, buffer, func([]byte) error { return nil }) != nil {
 			continue
 		}
-		if header, err := segment.DecodeHeader(buffer); err != nil || header.Location != (segment.Location{LogID: s.logID, Pack: id, Offset: offset}) {
+		if header, err := segment.DecodeHeader(buffer); err != nil || !header.IsAt(segment.Location{LogID: s.logID, Pack: id, Offset: offset}) {
 			continue
 		}
 		isRetained := func(row table.Row) bool {

@@ -74,8 +74,8 @@ func (s *Shard) runSearch(
 	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		search.results, search.found, search.hasLoss, search.reader = nil, nil, state.HasLoss(), traceReader{packs: s.backend.NewReader(), state: state}
 		defer search.reader.packs.Close()
-		if search.endPosition = state.EndPosition; s.number < len(query.EndPositions) {
-			search.endPosition = query.EndPositions[s.number]
+		if search.endPosition = state.EndPosition; len(query.EndPositions) > 0 {
+			search.endPosition = query.EndPositions[s.number%len(query.EndPositions)]
 		}
 		search.uncertain = listUncertainRanges(s.GetCoverage(), &query)
 		if err := search.searchPending(ctx); err != nil {

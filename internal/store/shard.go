@@ -17,8 +17,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/clock"
 	"github.com/dalmora-pay/retrace/internal/store/indexer"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/erasure"
@@ -33,6 +31,8 @@ import (
 
 // repairBufferDivisor divides --memory-limit into the memory for the repair of one shard. All shards of a node may need one at once.
 const repairBufferDivisor = 256
+
+const verifiedListFileName = "fragments-verified"
 
 // Replica is a member of a shard's Raft group.
 type Replica = peer.Replica
@@ -108,7 +108,7 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 	}
 	s := &Shard{node: node, number: shard, label: strconv.Itoa(shard), directory: directory, group: group, mux: http.NewServeMux()}
 	s.taskGroup = newTaskGroup(node.logger.With("shard", shard))
-	s.logID = xxhash.Sum64String(clusterID + "/" + s.label)
+	s.logID = node.getLogID(clusterID, shard)
 	s.peers = &peer.Client{LocalName: node.name, Network: node.network, PathPrefix: pathPrefix + s.formatLogID(), GetReplicas: group.GetReplicas}
 	s.peers.ListRunningNodes = node.holders.ListRunningNodes
 	s.allocator = allocation.NewAllocator(s.logID, node.packBytes)
@@ -174,7 +174,7 @@ func (s *Shard) openBlobs() *erasure.Shard {
 	node := s.node
 	return node.holders.OpenShard(erasure.Options{
 		Number: s.number, LogID: s.logID, GetCatalog: s.getCatalog, GetLeadingTerm: s.group.GetLeadingTerm, Propose: s.propose,
-		ListPayloads: s.listBlobPayloads, VerifiedListPath: filepath.Join(s.directory, "fragments-verified"),
+		ListPayloads: s.listBlobPayloads, VerifiedListPath: filepath.Join(s.directory, verifiedListFileName),
 		BlobBytes: min(node.packBytes, node.config.getMaxBlobBytes()), ScrubInterval: node.config.ScrubInterval, RepairDelay: node.config.RepairDelay,
 		RepairedBytes: node.metrics.repairedBytes, RepeatedStripes: node.metrics.repeatedStripes, DegradedReads: node.metrics.degradedReads,
 		ListedFiles: node.metrics.listedFragments,
@@ -213,6 +213,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
 	tombstones := s.catalog.Tombstones
+	restored.Partition = s.catalog.Partition
 	s.catalog = restored
 	s.queueDroppedTombstonesLocked(tombstones)
 	return nil

@@ -86,3 +86,13 @@ func TestSessionsLeaveAGatewayThatShedsItsWork(t *testing.T) {
 		c.requireExchange(host, c.listCoordinatorsExcept(target)...)
 	})
 }
+
+func TestShortPartitionMakesNoNodeSlow(t *testing.T) {
+	runForEachCoordinator(t, func(t *testing.T, c *cluster, target string) {
+		c.stallTraffic(target, c.listCoordinatorsExcept(target)...)
+		time.Sleep(1500 * time.Millisecond)
+		c.resumeTraffic()
+		time.Sleep(time.Second)
+		require.False(t, c.coordinators[target].IsNodeSlow(target))
+	})
+}

@@ -75,9 +75,18 @@ type coverageVersion struct {
 	hasEvicted     bool
 }
 
-// SetCluster must precede HandleFeed. It discards the feed positions of another cluster.
+// SetCluster must precede HandleFeed. It discards the feed positions of another cluster. After a split, each new shard continues from the
+// position of its ancestor.
 func (b *Buffer) SetCluster(clusterID string, shardCount int) {
-	if hash := xxhash.Sum64String(clusterID) + uint64(shardCount); hash != b.trailer.clusterHash {
+	hash := xxhash.Sum64String(clusterID) + uint64(shardCount)
+	switch storedCount := b.trailer.clusterHash - xxhash.Sum64String(clusterID); {
+	case storedCount > 0 && storedCount <= MaxShardCount && max(int(storedCount), shardCount)%min(int(storedCount), shardCount) == 0:
+		// A coordinator with a lower count has missed the split, and sends no feed.
+		for shard := int(storedCount); shard < shardCount; shard++ {
+			b.trailer.shards[shard] = b.trailer.shards[shard%int(storedCount)]
+			b.trailer.clusterHash = hash
+		}
+	default:
 		clear(b.trailer.shards[:])
 		b.feed.keyCache.Reset()
 		b.trailer.clusterHash = hash

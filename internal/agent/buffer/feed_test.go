@@ -386,6 +386,20 @@ func TestFeedPositionAndShardTimeSurviveRestart(t *testing.T) {
 	require.Zero(t, ack.ShardTime)
 }
 
+func TestChildShardContinuesFromItsParentsPosition(t *testing.T) {
+	f := newFixture(t)
+	getPosition := func(shard uint32) uint64 {
+		ack, _ := f.sendFeed(model.FeedHeader{Shard: shard, From: 100, To: 100})
+		return ack.Position
+	}
+	f.sendFeed(model.FeedHeader{To: 9})
+	f.SetCluster("cluster", 2)
+	f.sendFeed(model.FeedHeader{From: 9, To: 20})
+	f.SetCluster("cluster", 1) // From a coordinator that has missed the split.
+	f.SetCluster("cluster", 4)
+	require.Equal(t, []uint64{20, 9, 20, 9}, []uint64{getPosition(0), getPosition(1), getPosition(2), getPosition(3)})
+}
+
 func TestInputDelayAndRolesFollowInput(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	requireState := func(delay time.Duration, roles model.HostRoles) {

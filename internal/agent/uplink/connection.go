@@ -18,6 +18,7 @@ import (
 var (
 	errSilent        = fmt.Errorf("coordinator answered none of the last %d or more heartbeats", maxUnansweredHeartbeats)
 	errSessionClosed = errors.New("coordinator closed the session: check that no other agent has the same --host")
+	errSplit         = errors.New("coordinator has the shard count from before a split")
 	errDuplicate     = errors.New("coordinator is connected under another address")
 )
 

@@ -47,10 +47,13 @@ func (u *Uplink) validateRoutingLocked(routing *wire.Routing) error {
 		}
 	}
 	for _, c := range u.connections {
-		if c.routing != nil && (c.routing.ClusterID != routing.ClusterID || c.routing.ShardCount != routing.ShardCount) {
+		if c.routing != nil && c.routing.ClusterID != routing.ClusterID {
 			return fmt.Errorf("coordinator %s is in cluster %s, but %s is in cluster %s: check --coordinators",
 				routing.Sender, routing.ClusterID, c.routing.Sender, c.routing.ClusterID)
 		}
+	}
+	if routing.ClusterID == u.clusterID && routing.ShardCount < len(u.streams) {
+		return fmt.Errorf("coordinator %s has %d shards, and the cluster has been split into %d", routing.Sender, routing.ShardCount, len(u.streams))
 	}
 	return nil
 }
@@ -62,6 +65,12 @@ func (u *Uplink) applyRoutingLocked(now time.Time, sender *connection, routing *
 	if duplicate := u.findConnectionLocked(routing.Sender); duplicate != nil && duplicate != sender {
 		duplicate.routing = nil
 		duplicate.cancel(errDuplicate)
+	}
+	for _, c := range u.connections {
+		if c != sender && c.routing != nil && c.routing.ShardCount != routing.ShardCount {
+			c.routing = nil
+			c.cancel(errSplit)
+		}
 	}
 	if sender.routing == nil {
 		sender.roundTrip = now.Sub(sender.openedAt)

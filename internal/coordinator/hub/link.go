@@ -148,6 +148,9 @@ func (l *link) applyRouting(routing *wire.Routing) error {
 	if routing.ClusterID != l.hub.routing.ClusterID || len(routing.Targets) != 1 {
 		return fmt.Errorf("routing has cluster %s and %d targets, expected %s and 1", routing.ClusterID, len(routing.Targets), l.hub.routing.ClusterID)
 	}
+	if routing.ShardCount != l.hub.routing.ShardCount {
+		return fmt.Errorf("routing has %d shards, expected %d", routing.ShardCount, l.hub.routing.ShardCount)
+	}
 	peer := routing.Targets[0]
 	l.target = wire.Target{Name: routing.Sender, Channel: l.id, Slow: peer.Slow, ShedShare: peer.ShedShare, Leading: peer.Leading}
 	l.hub.lastTargets[routing.Sender] = l.target

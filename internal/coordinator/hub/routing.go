@@ -20,9 +20,30 @@ const routingInterval = 10 * time.Millisecond
 func (h *Hub) SetRouting(routing *wire.Routing) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if h.routing != nil && h.routing.ShardCount != routing.ShardCount { // Each connection routes by one count.
+		for s := range h.streams {
+			s.hasRouting = false
+			s.conn.Abort()
+		}
+		for _, l := range h.links {
+			l.conn.Abort()
+		}
+	}
 	h.routing = routing
 	h.updateDialersLocked()
 	h.publishRoutingLocked()
+}
+
+// UsesShardCount reports whether the hub routes every message among shardCount shards.
+func (h *Hub) UsesShardCount(shardCount int) bool {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for s := range h.streams {
+		if len(s.batch.byShard) != shardCount {
+			return false
+		}
+	}
+	return h.routing != nil && h.routing.ShardCount == shardCount
 }
 
 // encodedRouting holds the latest Routing messages.

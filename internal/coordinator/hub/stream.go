@@ -64,8 +64,11 @@ func (h *Hub) serveStream(writer http.ResponseWriter, request *http.Request, s *
 
 	h.mutex.Lock()
 	h.streams[s] = true
+	isOutdated := shardCount != h.routing.ShardCount
 	h.mutex.Unlock()
-	if err := s.readFrames(reader); err != nil {
+	if isOutdated {
+		s.conn.Abort()
+	} else if err := s.readFrames(reader); err != nil {
 		h.logger.Warn("peer sent an invalid message", "address", request.RemoteAddr, "path", request.URL.Path, "error", err)
 	}
 	h.mutex.Lock()

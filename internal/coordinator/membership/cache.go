@@ -82,6 +82,10 @@ func loadStateCache(path string, logger *slog.Logger) (*stateCache, error) {
 	return cache, nil
 }
 
+func storeFile[T clusterState | stateDelta | splitRecord](path string, value *T) error {
+	return durable.WriteFile(path, checksum.Append(encodeVersioned(value), 0))
+}
+
 // loadFile reads an encoded value and its checksum. A missing file gives the zero value.
 func loadFile[T any](path string) (*T, error) {
 	data, err := os.ReadFile(path)
@@ -110,11 +114,11 @@ func (s *stateCache) persist() error {
 	}
 	delta := state.buildDelta(s.baseVersion)
 	if delta.BaseVersion > 0 && len(delta.State.Hosts)+len(delta.RemovedHosts) < len(state.Hosts)/hostsPerDeltaHost {
-		if err := durable.WriteFile(s.path+deltaSuffix, checksum.Append(encodeVersioned(delta), 0)); err != nil {
+		if err := storeFile(s.path+deltaSuffix, delta); err != nil {
 			return err
 		}
 	} else {
-		if err := durable.WriteFile(s.path, checksum.Append(encodeVersioned(state), 0)); err != nil {
+		if err := storeFile(s.path, state); err != nil {
 			return err
 		}
 		s.baseVersion = state.Version

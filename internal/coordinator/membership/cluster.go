@@ -60,6 +60,7 @@ var (
 
 // ReplicaHost owns the state machines of this node's shard replicas.
 type ReplicaHost interface {
+	SplitHost
 	// OpenReplica is called before group starts. directory exists and belongs to the
 	// state machine; it is deleted when the replica leaves the node.
 	OpenReplica(shard int, directory string, group *raftgroup.Group) (raftgroup.StateMachine, error)
@@ -84,6 +85,7 @@ type Cluster struct {
 	cache          *stateCache
 	metadata       *metadataMachine
 	replicas       *replicaSet
+	splitDeadline  splitDeadline
 	registrations  registrationQueue
 	fleet          Fleet
 	publishMutex   sync.Mutex // Guards publishedState.
@@ -105,7 +107,11 @@ func Open(config Config, network *transport.Network, mux *http.ServeMux, host Re
 		return nil, err
 	}
 	c := &Cluster{config: config, client: network.Client(), logger: logger, directoryLock: lock}
-	if c.cache, err = loadStateCache(filepath.Join(config.DataDirectory, "cluster-state"), logger); err == nil {
+	c.replicas = &replicaSet{cluster: c, host: host, groups: map[int]*raftgroup.Group{}}
+	if c.replicas.split, err = loadFile[splitRecord](c.replicas.getSplitPath()); err == nil {
+		c.cache, err = loadStateCache(filepath.Join(config.DataDirectory, "cluster-state"), logger)
+	}
+	if err == nil {
 		c.raftHost, err = raftgroup.NewHost(raftgroup.HostOptions{
 			NodeName: config.Name, LogDirectory: filepath.Join(config.DataDirectory, "raft"), MarkDirectory: config.MarkDirectory,
 			Network: network, Logger: logger, Registry: registry,
@@ -118,7 +124,6 @@ func Open(config Config, network *transport.Network, mux *http.ServeMux, host Re
 	c.registrations.announced, c.registrations.pending = map[string]HostRecord{}, map[string]bool{}
 	c.registrations.wake = wait.NewSignal()
 	c.metadata = newMetadataMachine(c.cache)
-	c.replicas = &replicaSet{cluster: c, host: host, groups: map[int]*raftgroup.Group{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	mux.Handle(raftgroup.PathPrefix, transport.RequireRole(transport.RoleCoordinator, c.raftHost.NewHandler()))
 	mux.Handle(pathPrefix, transport.RequireRole(transport.RoleCoordinator, c.newHandler()))
@@ -128,8 +133,10 @@ func Open(config Config, network *transport.Network, mux *http.ServeMux, host Re
 // Start starts this node's replicas in the background.
 func (c *Cluster) Start(fleet Fleet) {
 	c.fleet = fleet
+	c.LimitSplit(c.replicas.split.Attempt, 0)
 	for _, task := range []func(){
 		c.followRegistry, c.replicas.followTopology, c.pollState, c.persistState, c.submitRegistrations, c.expireHosts, c.raiseClusterVersion,
+		c.abortLateSplits,
 	} {
 		c.goroutines.Go(task)
 	}
@@ -141,6 +148,7 @@ func (c *Cluster) newHandler() http.Handler {
 	mux.Handle("POST "+deltaPath, peerrpc.NewHandler(c.serveDelta))
 	mux.Handle("POST "+installPath, peerrpc.NewHandler(c.serveInstall))
 	mux.Handle("POST "+changePath, peerrpc.NewHandler(c.serveChange))
+	mux.Handle("POST "+splitPath, peerrpc.NewHandler(c.serveSplit))
 	mux.Handle("POST "+responsiveHostsPath, peerrpc.NewHandler(c.serveResponsiveHosts))
 	mux.Handle("POST "+forgetHostPath, peerrpc.NewHandler(c.serveForgetHost))
 	mux.Handle("POST "+assessmentPath, peerrpc.NewAcknowledgingHandler(c.serveAssessment))

@@ -46,6 +46,7 @@ func (m *counterMachine) Restore(snapshot []byte) error {
 // testNode is a ReplicaHost that keeps its listener and directories across restarts.
 type testNode struct {
 	*Cluster   // Nil while stopped.
+	SplitHost  // Nil: no test here splits.
 	config     Config
 	mux        atomic.Pointer[http.ServeMux]
 	responsive atomic.Pointer[HostRecord]

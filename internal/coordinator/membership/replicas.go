@@ -26,6 +26,11 @@ type replicaSet struct {
 	mutex     sync.Mutex               // Only the goroutine of followTopology writes the fields below.
 	groups    map[int]*raftgroup.Group // By group index.
 	lastError error
+
+	scannedShardCount int // At the last search for replicas that are not assigned. Only followTopology uses it.
+
+	splitMutex sync.Mutex // Held during a step of a split.
+	split      *splitRecord
 }
 
 func (s *replicaSet) getGroup(index int) *raftgroup.Group {
@@ -35,12 +40,16 @@ func (s *replicaSet) getGroup(index int) *raftgroup.Group {
 }
 
 func (s *replicaSet) followTopology() {
-	for running, isDiskScanned := true, false; running; {
+	for running := true; running; {
 		changed := s.cluster.Changed()
 		if topology := s.cluster.GetTopology(); topology != nil {
 			s.cluster.publishRegistry()
-			err := s.reconcileGroups(topology, !isDiskScanned)
-			if isDiskScanned = err == nil; err != nil {
+			err := s.finishSplit(topology)
+			if err == nil {
+				err = s.reconcileGroups(topology, s.scannedShardCount != len(topology.Shards))
+			}
+			if s.scannedShardCount = len(topology.Shards); err != nil {
+				s.scannedShardCount = 0
 				s.cluster.logger.Error("update replicas", "error", err)
 			}
 			s.mutex.Lock()

@@ -58,7 +58,7 @@ type versionChange struct {
 
 func (c *command) isEmpty() bool { return bytes.Equal(encodeVersioned(c), encodeVersioned(&command{})) }
 
-func encodeVersioned[T command | clusterState | stateDelta](value *T) []byte {
+func encodeVersioned[T command | clusterState | stateDelta | splitRecord](value *T) []byte {
 	data, _ := json.Marshal(value) // Cannot fail for these types.
 	return append([]byte{formatVersion}, data...)
 }

@@ -31,7 +31,12 @@ type Topology struct {
 	Nodes         []Node     `json:"nodes"` // Sorted by name.
 	Shards        [][]string `json:"shards"`
 	MetadataNodes []string   `json:"metadata_nodes"`
+	// Splits has the version of each topology whose successor doubled the shard count.
+	Splits []uint64 `json:"splits,omitempty"`
 }
+
+// GetOriginalShardCount returns the count before the first split.
+func (t *Topology) GetOriginalShardCount() int { return len(t.Shards) >> len(t.Splits) }
 
 // FindNode returns the node with the given name.
 func (t *Topology) FindNode(name string) (Node, bool) {
@@ -116,7 +121,7 @@ func (t *Topology) changeNodes(removed string, added *Node) (*Topology, error) {
 		}
 		return names
 	}
-	next := &Topology{ClusterID: t.ClusterID, Version: t.Version + 1, MetadataNodes: substitute(t.MetadataNodes)}
+	next := &Topology{ClusterID: t.ClusterID, Version: t.Version + 1, MetadataNodes: substitute(t.MetadataNodes), Splits: t.Splits}
 	next.Nodes = slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return node.Name == removed })
 	if added != nil {
 		next.Nodes = append(next.Nodes, *added)

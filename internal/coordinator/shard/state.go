@@ -183,6 +183,20 @@ func (s *State) DescribeBacklog() (backlog Backlog) {
 	return backlog
 }
 
+// RetainPending forgets the pending traces that isOwned rejects. Only the writer calls it.
+func (s *State) RetainPending(isOwned func(model.TraceID) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var removed []Completion
+	for entry := range s.pending.entries.iterateEntries() {
+		if !isOwned(entry.id) {
+			s.pending.deferredCount -= countDeferred(entry.deferral)
+			entry.deferral, removed = NotDeferred, append(removed, Completion{entry.id, entry.triggerIndex})
+		}
+	}
+	s.pending.applyCompletions(removed)
+}
+
 // CountPending returns the number of traces with unfinished triggers.
 func (s *State) CountPending() int {
 	s.mutex.RLock()

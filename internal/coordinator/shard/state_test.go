@@ -90,6 +90,16 @@ func TestOnlyAGrantEndsADeferralAlsoAfterASnapshot(t *testing.T) {
 	require.Zero(t, restored.CountPending())
 }
 
+func TestRetainPendingForgetsAlsoDeferredTraces(t *testing.T) {
+	state := NewState(&logCatalog{})
+	submissions := []Submission{newSubmission(1, "slow", "a"), newSubmission(2, "slow", "a"), newSubmission(3, "slow", "a"), newSubmission(4, "slow", "a")}
+	submissions[0].Deferral, submissions[3].Deferral = Deferred, Deferred
+	applyEncoded(t, state, 1, Command{Submissions: submissions, Markers: []model.TraceID{{5}}})
+	state.RetainPending(func(id model.TraceID) bool { return id[0] <= 2 })
+	require.Equal(t, []int{2, 1}, []int{state.CountPending(), state.CountDeferred()})
+	require.Equal(t, Deferred, state.GetPending(model.TraceID{1}).Deferral)
+}
+
 func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 	state := NewState(&logCatalog{})
 	first, second, added := newSubmission(1, "slow", "a"), newSubmission(2, "slow", "a"), newSubmission(2, "error", "coordinator")

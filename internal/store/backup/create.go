@@ -125,8 +125,11 @@ func preparePrevious(directory string, listing *client.BackupListing) (manifest,
 
 // checkUpdate fails if the cluster has lost data that previous holds. An update could remove or replace its last copy.
 func checkUpdate(directory string, previous *manifest, listing *client.BackupListing) error {
-	if previous.ClusterID != listing.ClusterID || len(previous.Shards) != len(listing.Shards) {
+	if previous.ClusterID != listing.ClusterID {
 		return fmt.Errorf("%s holds a backup of cluster %s, and this is cluster %s: use a new directory", directory, previous.ClusterID, listing.ClusterID)
+	}
+	if len(previous.Shards) != len(listing.Shards) {
+		return fmt.Errorf("%s holds a backup of %d shards, and the cluster has been split into %d: use a new directory", directory, len(previous.Shards), len(listing.Shards))
 	}
 	for index, shard := range listing.Shards {
 		packs := make(map[string]client.BackupPack)

@@ -91,7 +91,7 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 	for index, files := range listed.Shards {
 		shards.Go(func() (err error) {
 			var coveredPosition int64
-			if listing.ClusterID == listed.ClusterID && index < len(listing.Shards) {
+			if listing.ClusterID == listed.ClusterID && len(listing.Shards) == len(listed.Shards) {
 				coveredPosition = findCoveredPosition(files, &listing.Shards[index])
 			}
 			damages[index], err = r.restoreShard(ctx, getShardDirectory(directory, index), files, coveredPosition)

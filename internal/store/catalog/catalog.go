@@ -93,6 +93,8 @@ type Catalog struct {
 	Tombstones []Tombstone // Sorted by trace ID.
 	// RewriteCount counts the commands that have changed a closed blob or erased pages.
 	RewriteCount int64
+	// Partition is not encoded: the owner of the catalog sets it from its own replicated state.
+	Partition Partition
 }
 
 // GetSize returns the sum of the sizes of all packs.

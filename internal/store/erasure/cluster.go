@@ -33,6 +33,8 @@ type Topology struct {
 	Members      []Member
 	ShardCount   int
 	ReplicaCount int // Of each shard.
+	// OriginalShardCount is the count before the first split, or zero if that is unknown.
+	OriginalShardCount int
 }
 
 // ClusterOptions configures a Cluster.

@@ -66,6 +66,14 @@ func (d *Disk) CountFiles() int {
 	return len(paths)
 }
 
+// LinkFiles makes the files of the shard childID, which has never been open, hard links to those of parentID.
+func (d *Disk) LinkFiles(parentID, childID uint64) error {
+	return durable.LinkFiles(d.getLogDirectory(parentID), d.getLogDirectory(childID), ".fragment")
+}
+
+// RemoveFiles undoes LinkFiles.
+func (d *Disk) RemoveFiles(childID uint64) error { return os.RemoveAll(d.getLogDirectory(childID)) }
+
 func (d *Disk) getLogDirectory(logID uint64) string {
 	return filepath.Join(d.Directory, fmt.Sprintf("%016x", logID))
 }
@@ -225,6 +233,9 @@ func (d *Disk) verifyFile(ctx context.Context, committed Committed) (struct{}, e
 
 // trimFile removes the pieces of failed writes, which a deletion could not find.
 func (d *Disk) trimFile(_ context.Context, committed Committed) (struct{}, error) {
+	if err := durable.Unshare(d.getPath(committed.Key)); err != nil {
+		return struct{}{}, err
+	}
 	file, err := os.OpenFile(d.getPath(committed.Key), os.O_RDWR, 0)
 	if err != nil {
 		return struct{}{}, err

@@ -104,6 +104,9 @@ func FindPieces(key Key, content []byte) (pieces []catalog.Extent) {
 		}
 		offset += distance
 		header, err := decodeHeader(content[offset:])
+		if catalog.AreRelated(header.Key.LogID, key.LogID) {
+			header.Key.LogID = key.LogID
+		}
 		if err == nil && header.Key == key && header.Extent.Start == int64(offset) && header.hasValidBody(content[offset:]) {
 			pieces, offset = append(pieces, header.Extent), int(header.Extent.End)
 		} else {

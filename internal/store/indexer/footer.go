@@ -15,7 +15,7 @@ import (
 func (x *Indexer) ReadSegmentHeader(ctx context.Context, reader segment.PackReader, id catalog.PackID, offset int64) (header segment.Header, err error) {
 	err = reader.Read(ctx, id, offset, make([]byte, segment.HeaderBytes), func(data []byte) (err error) {
 		expected := segment.Location{LogID: x.LogID, Pack: id, Offset: offset}
-		if header, err = segment.DecodeHeader(data); err == nil && header.Location != expected {
+		if header, err = segment.DecodeHeader(data); err == nil && !header.IsAt(expected) {
 			return fmt.Errorf("%w: segment has location %v, expected %v", checksum.ErrCorrupt, header.Location, expected)
 		}
 		return err

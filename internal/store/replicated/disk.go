@@ -317,6 +317,9 @@ func (d *disk) markComplete(pack catalog.Pack) error {
 	// Before the truncation, so that held shows any write that survives it.
 	d.updateState(pack.ID, func(state *packState) { state.held, state.complete = catalog.ExtentSet{{End: pack.Length}}, false })
 	if status, err := os.Stat(d.getPath(pack.ID, packSuffix)); err == nil && status.Size() > pack.Length {
+		if err := durable.Unshare(d.getPath(pack.ID, packSuffix)); err != nil {
+			return err
+		}
 		if err := os.Truncate(d.getPath(pack.ID, packSuffix), pack.Length); err != nil {
 			return err
 		}

@@ -111,6 +111,11 @@ type Segment struct {
 	referenceCount atomic.Int32 // The Builder has one reference until Reset.
 }
 
+// IsAt also accepts the LogID of a shard from which the segment may be inherited.
+func (l Location) IsAt(expected Location) bool {
+	return catalog.AreRelated(l.LogID, expected.LogID) && l.Pack == expected.Pack && l.Offset == expected.Offset
+}
+
 // SetLocation completes the header. With an unchanged location it writes nothing, so a retry may run while an
 // earlier attempt still reads Bytes.
 func (s *Segment) SetLocation(location Location) {

@@ -180,7 +180,7 @@ func scanExtents(data *io.SectionReader, start Location, verify bodyVerifier) (v
 		}
 		var header Header
 		if distance == 0 {
-			if header, err = DecodeHeader(buffered); err != nil || header.Location != (Location{start.LogID, start.Pack, offset}) {
+			if header, err = DecodeHeader(buffered); err != nil || !header.IsAt(Location{start.LogID, start.Pack, offset}) {
 				distance = len(magic)
 			}
 		}

@@ -130,7 +130,7 @@ export async function showClusterPage(container) {
   const [triggers, unresolved, hosts, coordinators, shards] = [createTriggerTable(), createUnresolvedTable(), createHostTable(), createCoordinatorTable(), createShardTable()];
   const services = createServiceTable();
   const content = createElement('div.stack', {},
-    overview, createElement('div.columns', {}, triggers.element, unresolved.element), hosts.element, services.element, coordinators.element, shards.element);
+    overview, triggers.element, unresolved.element, hosts.element, services.element, coordinators.element, shards.element);
   // A focused link needs no pause, because the focus follows its row.
   const findHoveredLink = () => content.querySelector('a:hover');
   const isPaused = createPauseCheck(content, findHoveredLink, 'Updates are paused while the pointer is on a link');
