@@ -15,5 +15,7 @@
 - **Symptom:** With repeated late spans in outages, ring wraps and elections, whole traces still confirm the loss: up to 100 of 1,000 in the tester's runs. Two further runs had
   at most 120 and 85 before the fix of W280, and two had at most 79 and 78 after it.
 - **Cause:** Not traced. By reading, one pin must hold every span since the first omission, so spans that several pins deliver in turn would not clear the entry.
-- **State:** No fix was attempted, for lack of time. The status errs towards `incomplete`, and no span is lost.
+- **Partial fix:** The loss is no longer confirmed once a later pin may have held an omitted span. With the script's seed 4, 178 of 316 whole traces listed it before, and the one that was printed confirmed it.
+  Afterwards 151 of 384 listed it, and none confirmed it. Seeds 2 and 3 no longer show the bug. `TestPinCapacityIsNotConfirmedAfterALaterPinHeldAnOmittedSpan` has the case.
+- **State:** The entry stays, with `gap: suspected`. To clear it, a report must say which spans a pin omitted. No span is lost.
 - **Expected failure:** `test/knownissues/testdata/pin_capacity_after_wrap.py`.

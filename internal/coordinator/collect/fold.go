@@ -60,6 +60,7 @@ func (e *Engine) applyReport(t *trace, received *receipt, report *model.Report) 
 	isCovered := isNewPin && m.pinID == 0 && isCoveredByPart(received.incarnation, report, &part.Host)
 	isRecovered := !isCovered && (isNewPin || report.Version >= m.version) && t.evidence.ClearPinCapacity(index, received.incarnation, report)
 	if isNewPin {
+		part.CheckOmittedSpans(report)
 		e.replacePin(t, index, received, report, isCovered)
 	}
 	if isNewPin || isRecovered || report.Version > m.version {

@@ -75,3 +75,19 @@ func TestReminderDoesNotReleaseASpanThatAnEarlierPinOmitted(t *testing.T) {
 		}
 	}
 }
+
+// The host omits two spans, and overwrites the first before a later pin. An earlier pin with no space for the second may have delivered it.
+func TestPinCapacityIsNotConfirmedAfterALaterPinHeldAnOmittedSpan(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.runFor(8 * time.Second)
+	s.a.isArenaFull = true
+	s.a.addSpan(s.id, s.now, simulatedSpan{id: 1 << 40, parent: s.root.spanID, kind: otlp.SpanKindInternal})
+	s.trigger("a")
+	s.runFor(20 * time.Second)
+	require.True(t, s.manifest.HasConfirmedLoss())
+	s.a.isArenaFull, s.a.traces[s.id[15]].summary.evictedCount = false, 1
+	s.trigger("a")
+	s.runFor(20 * time.Second)
+	s.requireListed("a", model.ReasonPinCapacity)
+	require.Equal(t, model.GapSuspected, s.gap)
+}

@@ -154,7 +154,8 @@ func (l *missingList) addLosses(part *Part) {
 	}
 	for _, loss := range hostLosses {
 		if part.Flags&loss.flag != 0 {
-			isConfirmed := part.Flags&manifest.HostSpansLost != 0 || loss.flag&(manifest.HostPinCapacity|manifest.HostSizeLimit) != 0
+			isConfirmed := part.Flags&manifest.HostSpansLost != 0 || loss.flag == manifest.HostSizeLimit ||
+				loss.flag == manifest.HostPinCapacity && part.Flags&manifest.HostPinRepeated == 0
 			l.add(manifest.Missing{Host: part.Name, Reason: loss.reason, Confirmed: isConfirmed, Cause: loss.cause})
 		}
 	}

@@ -104,6 +104,8 @@ const (
 	HostUndelivered
 	// HostEvictedMayRepeat says that an evicted span may have been a copy of a stored one.
 	HostEvictedMayRepeat
+	// HostPinRepeated says that a later pin may have held the spans that HostPinCapacity omitted.
+	HostPinRepeated
 )
 
 // Host is one host's part of a trace.

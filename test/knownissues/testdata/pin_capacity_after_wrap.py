@@ -1,4 +1,4 @@
-"""A252: a whole trace has a confirmed `pin_capacity` after late spans in coordinator outages, ring wraps and elections.
+"""A252: a whole trace lists `pin_capacity` after late spans in coordinator outages, ring wraps and elections.
 
 The agent has --spill-size 0. --control keeps the default --spill-size.
 """
@@ -68,7 +68,9 @@ def check_pin_capacity():
             if listed := [
                 trace for trace in whole if any(entry["reason"] == "pin_capacity" for entry in trace["missing"])
             ]:
-                return BUG, f"{len(listed)} of {len(whole)} whole traces list pin_capacity: {describe_trace(listed[0])}"
+                confirmed_count = sum(trace["gap"] == "confirmed" for trace in listed)
+                counts = f"{len(listed)} of {len(whole)} whole traces list pin_capacity, {confirmed_count} confirmed"
+                return BUG, f"{counts}: {describe_trace(listed[0])}"
         return CORRECT, "no whole trace lists pin_capacity"
 
 
