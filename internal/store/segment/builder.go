@@ -159,7 +159,8 @@ func (b *Builder) EncodeWithStripe(compress bool, stripe catalog.Stripe) *Segmen
 		pageStart := len(pages)
 		pages = append(startFrame(pages), b.descriptions[r.descriptionStart:r.descriptionEnd]...)
 		pages = page.appendTrailer(appendHostData(pages, b.hostData[r.hostDataStart:], inlineCount))
-		pages = encoder.finishFrame(pages, pageStart, compress && (inlineCount == 0 || b.isCompressible(r))) // The copy has loaded the blocks.
+		// isCompressible follows the copy, which has loaded the blocks into the CPU cache.
+		pages = encoder.finishFrame(pages, pageStart, compress && (inlineCount == 0 || b.isCompressible(r)))
 		s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, pages[checksumStart:]) // While the page is in the CPU cache.
 		footer.Add(&page.Header, pageStart, len(pages)-pageStart)
 		s.Commit.MinAcceptedAt = min(s.Commit.MinAcceptedAt, page.Header.AcceptedAtUnixMicro)
