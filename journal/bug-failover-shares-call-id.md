@@ -26,5 +26,8 @@
   stale idle connection, a proxy answered it, or the server filtered it or started a new trace. The first two look the same as a killed callee. So is a call of over 64 requests.
 - **Regressions:** [A261](bug-logged-request.md), which is fixed, and [A262](bug-goaway-retry.md), which is open.
 
-**Open.** The library cannot see the headers of a transport that reports only `RecordConnection`, of an attempt with another context, or of a proxy. A request with no
-breadcrumb is not counted, and a stock SDK's span has no count. `TestRequestThatACustomTransportSendsTwiceExpectsTwoCallees` is the expected failure.
+A transport that reports only `RecordConnection` shows no headers, but more connections than injections mean that an ID was sent twice. After one injection each connection gets a marker, and
+after several the call stays unmatched (`TestEachConnectionOfACustomTransportExpectsItsOwnCallee`).
+
+**Open.** The library cannot see the headers of an attempt with another context, or of a proxy. A request with no
+breadcrumb is not counted, and a stock SDK's span has no count. `TestRequestThatIsSentTwiceWithAnotherContextExpectsTwoCallees` is the expected failure.

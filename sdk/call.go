@@ -36,7 +36,8 @@ type Call struct {
 	external bool
 	claimed  atomic.Bool
 	// isOverwritten says that a child span has reused id.
-	isOverwritten atomic.Bool
+	isOverwritten  atomic.Bool
+	injectionCount atomic.Int32 // Of the call's context and those derived from it.
 
 	mutex           sync.Mutex
 	visit           *sharedVisit // Set from the injection until the call is finished.
@@ -234,6 +235,7 @@ func (c *Call) Finish(calleeHeaders []string) {
 		sentCount = max(sentCount, len(c.repeatedIDs)+1-unsentCount)
 	}
 	c.finishRepeatedLocked(id, sentCount)
+	c.markSharedConnectionsLocked()
 	callee, direct := c.peer, false
 	isSameAddress := addressHash != 0 && addressHash == hashClientAddress(c.id, c.localAddress)
 	if named != 0 && (isSameAddress || id == c.id) { // A cache returns the header of an earlier call.
@@ -243,6 +245,21 @@ func (c *Call) Finish(calleeHeaders []string) {
 		c.finishLocked(callee, RouteDirect)
 	} else {
 		c.finishLocked(callee, RouteIndirect)
+	}
+}
+
+// markSharedConnectionsLocked handles a transport that has reported more connections than injections, and no headers. It has
+// sent a call ID twice, and any one visit would match that. For net/http, sentRequests has the exact requests.
+func (c *Call) markSharedConnectionsLocked() {
+	injectionCount := int(c.injectionCount.Load())
+	switch {
+	case c.observed.attemptCount > 0 || c.connectionCount <= injectionCount:
+	case injectionCount > 1 || c.connectionCount > model.MaxRequestMarkerCount: // This call stays unmatched.
+		c.visit.RecordCall(OutboundCall{ID: NewCallID()})
+	default:
+		for index := range c.connectionCount {
+			c.visit.RecordCall(OutboundCall{ID: model.GetRequestMarkerID(c.spanID, index), SpanID: c.spanID})
+		}
 	}
 }
 

@@ -15,18 +15,22 @@ import (
 	"github.com/dalmora-pay/retrace/sdk/retracehttp"
 )
 
-// A transport that reports only its connections does not say which headers it sent on them.
-func TestRequestThatACustomTransportSendsTwiceExpectsTwoCallees(t *testing.T) {
-	isControl, r := testutil.StartKnownIssue(t), startTrackedRequest(t)
-	for range 2 {
-		if isControl {
-			r.injectAttempt(r.ctx)
+// The library observes only the requests that have the context of the call.
+func TestRequestThatIsSentTwiceWithAnotherContextExpectsTwoCallees(t *testing.T) {
+	isControl, h := testutil.StartKnownIssue(t), startHost(t, "caller")
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	base := baseTransportFunc(func(request *http.Request) (*http.Response, error) {
+		if !isControl {
+			request = request.WithContext(t.Context())
 		}
-		r.call.RecordConnection(nil, nil)
-	}
-	r.call.Finish(nil)
-	r.span.End()
-	require.Len(t, r.agent.WaitForVisits().GetCalls(), 2, testutil.KnownIssue)
+		if response, err := server.Client().Transport.RoundTrip(request); err == nil {
+			response.Body.Close()
+		}
+		return server.Client().Transport.RoundTrip(request)
+	})
+	require.NoError(t, sendRequest(t.Context(), retracehttp.NewTransport(h.Provider, base), server))
+	require.Greater(t, len(h.agent.WaitForVisits().GetCalls()), 1, testutil.KnownIssue)
 }
 
 // refuseFirstStream answers the first HEADERS frame of an HTTP/2 client with a GOAWAY whose last stream ID is 0.

@@ -142,6 +142,9 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 	defer visit.release()
 
 	tracked, _ := ctx.Value(trackedCallKey{}).(*Call)
+	if tracked != nil {
+		tracked.injectionCount.Add(1)
+	}
 	call := OutboundCall{SpanID: current.SpanContext().SpanID(), Route: RouteMessage}
 	local, isLocal := current.(*span)
 	if isLocal {

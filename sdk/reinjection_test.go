@@ -3,6 +3,7 @@ package sdk_test
 import (
 	"context"
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,4 +96,29 @@ func TestChildSpanDoesNotReuseTheIDOfASentRequest(t *testing.T) {
 	r.call.Finish(nil)
 	r.span.End()
 	r.checkCalls(t, model.Call{}, model.Call{})
+}
+
+func TestEachConnectionOfACustomTransportExpectsItsOwnCallee(t *testing.T) {
+	for name, test := range map[string]struct{ injectionCount, connectionCount, expectedCallCount, expectedMarkerCount int }{
+		"one connection":              {1, 1, 1, 0},
+		"same headers twice":          {1, 2, 1, 2},
+		"an injection for each":       {2, 2, 2, 0},
+		"two injections and three":    {2, 3, 3, 0},
+		"more than there are markers": {1, model.MaxRequestMarkerCount + 1, 2, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startTrackedRequest(t)
+			for index := range test.connectionCount {
+				if index > 0 && index < test.injectionCount {
+					r.injectAttempt(r.ctx)
+				}
+				r.call.RecordConnection(nil, nil)
+			}
+			r.call.Finish(nil)
+			r.span.End()
+			calls := r.agent.WaitForVisits().GetCalls()
+			require.Len(t, calls, test.expectedCallCount+test.expectedMarkerCount)
+			require.Len(t, slices.DeleteFunc(calls, model.Call.IsRequestMarker), test.expectedCallCount)
+		})
+	}
 }
