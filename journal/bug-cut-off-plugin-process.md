@@ -13,7 +13,9 @@
 
 With [the queue](plugin-queue.md) neither cause exists: it needs no token, and the kernel tells the agent whether the process is alive.
 
-**Open** over OTLP for a process that the agent does not hear, or whose token was revoked before the agent started, which a tester confirmed for a takeover: the digests of earlier tokens are not handed over, and that was not attempted. In the reproduction the agent receives the same input as after a kill: a closed
+Over OTLP, [the visit stream](visit-stream.md) tells a kill, which sends FIN, from a partition, in which probes go unanswered. The loss then continues for up to 2 minutes (`TestProcessThatIsCutOffIsAnOngoingLoss`).
+
+**Open** beyond those 2 minutes, after a reset, and with no stream: for a process that the agent does not hear, or whose token was revoked before the agent started, which a tester confirmed for a takeover: the digests of earlier tokens are not handed over, and that was not attempted. In the reproduction the agent receives the same input as after a kill: a closed
 connection, and then nothing. It must therefore give both the same status. Either every killed process marks all later traces for ever, or the loss ends after some time, which the
 cut-off process can exceed. A longer time only moves the limit, and each kill then marks that much more traffic. The protocol has no operating-system process ID to probe, and a process behind a
 proxy or in another PID namespace could not be probed. This part rests on that argument, and no code was tried. A counted caller still reports such a callee as `call_unresolved`.

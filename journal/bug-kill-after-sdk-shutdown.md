@@ -10,7 +10,8 @@
   A model that tested the fixes of the clients and wrote none of the code measured two effects. A service that drains after the SDK's shutdown and then raises the signal
   again counts as killed, so traces of other hosts get `spans_dropped` for about 6 s. With a paused agent, Python's exit after a shutdown took 4.9 to 8.7 s in place of 3.0 to 3.8 s.
 - **Fixed** with [the queue](plugin-queue.md), which has the span before `end` returns. `TestSpanAfterAShutdownSurvivesAKill` shows it.
-- **Open over OTLP:** A process that has been idle since its final export can record a span and be killed before its next export, 150 ms later.
+- **Fixed** over OTLP with [the visit stream](visit-stream.md), which has the start before the handler runs (`TestVisitStreamHasTheFirstSpanAfterAShutdown`).
+- **Open with no stream,** as behind a sidecar: A process that has been idle since its final export can record a span and be killed before its next export, 150 ms later.
   `TestKillAtTheFirstSpanAfterAShutdownIsReported` is the expected failure.
 - **Rejected, not built:** With no final export at a shutdown, each process that then ends by a signal would count as killed, also when it has lost nothing. That is the
   usual stop of such a service, and each would make the traces of a few seconds `incomplete`.

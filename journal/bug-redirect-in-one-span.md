@@ -19,6 +19,15 @@ The Java plug-in adds an instrumentation module to the Java agent, with advice o
 | Find the span by the current context | Rejected: the JDK's client follows a redirect on its own thread. The breadcrumb in the next request's headers names the span. |
 | Call the propagator from the advice | It failed with a `VerifyError` in the service: Apache HttpClient 4 has Java 6 class files, which cannot call a static method of an interface. The call is now in an injected helper class. |
 
-`TestJavaRedirectExpectsACalleeForEachRequest` runs the four clients under agents 2.0 and 2.34, and `TestAiohttpRedirectExpectsACalleeForEachRequest` covers `aiohttp`.
+A survey of seven more clients under agent 2.34 followed two redirects with each. OkHttp, Jetty, Reactor Netty, Vert.x and AsyncHttpClient had a span for each request, and need no hook.
+Apache's asynchronous client shares the hook of the classic one. Google's client got its own, and so did Apache's default retries.
 
-**Open** for a Java client with no hook, without the Java agent, or without the `tracecontext` propagator. `TestRedirectWithNoJavaAgentExpectsACalleeForEachRequest` is the expected failure.
+- With no `tracecontext` propagator the headers need not show the trace ID, so the plug-in keeps it for the latest 4,096 calls.
+- With no Java agent, a `URLConnection` is the carrier, and a new URL at the end of the span shows a redirect. Their number is private, so two requests are assumed.
+- The test of Google's client found another bug. Reading its response makes the Java agent start a span for the connected `URLConnection`, whose injection throws, and that span never ends.
+  Its visit then stayed open. A visit now stops waiting for such a span.
+
+`TestJavaRedirectExpectsACalleeForEachRequest` runs six clients under agents 2.0 and 2.34 and with B3 headers, and `TestAiohttpRedirectExpectsACalleeForEachRequest` covers `aiohttp`.
+
+**Open** for a Java client with no hook. With no Java agent, that is every client but `HttpURLConnection`, and its second redirect: the plug-in cannot change their classes, and sees only the injection.
+`TestRedirectWithNoJavaAgentExpectsACalleeForEachRequest` is the expected failure.

@@ -44,7 +44,7 @@ These are the minima of single runs on a busy machine. Six of the benchmark's ei
 
 ## Result
 
-[The manual](../docs/plugins.md#cost) has the figures. The aims were a half, a fifth and a third of the stock SDK's CPU. Java reaches 0.50 with the SDK and 0.57 under the agent, Python 0.26 and Node.js 0.61.
+[The manual](../docs/plugins.md#cost) has the figures after [further work](plugin-span-cost.md). The aims were a half, a fifth and a third of the stock SDK's CPU. This design reached 0.50 with the Java SDK, 0.57 under the Java agent, 0.26 in Python and 0.61 in Node.js.
 
 - The benchmark sleeps for 5 ms between bursts, as a service does, and the caches are then cold: Python takes twice as long as in the tight loop. The generator alone costs 6 to 14% of the stock SDK.
 - In Node.js the profile is flat. The kernel has 23%, mostly `pwrite`, the checksum 6% and the encoder about 20%. Without any write, over OTLP, the ratio is still 0.53, so a native mapping alone would not reach a third.
@@ -52,14 +52,6 @@ These are the minima of single runs on a busy machine. Six of the benchmark's ei
 - In a real service most of the tracing cost is the instrumentation's, which no transport changes. Node.js gains nothing there. Four copies of a proxy with two spans a request, side by side at 200 requests/s,
   took 503 µs untraced, 848 with the stock SDK, 888 with the queue and 905 with the plug-in over OTLP. The example's Node.js service cost more with the queue than with the stock SDK in two of three runs; the cause is not profiled.
   The third run of that benchmark shared its cores with this proxy for a minute.
-
-## Not built: a synchronous visit ID over OTLP
-
-With no queue, a process could write each visit's ID to an open connection before its handler runs, and a kill would again concern only those traces.
-One write of 150 bytes to a loopback TCP connection, after 2 ms of idleness, took 44 to 48 µs in Node.js (medians of three runs). That is about 2% of a request of the example's Node.js service, and a fifth of a Tomcat request of 220 µs.
-
-The write is evidence only if the agent can read it at once. A sidecar in between buffers it, a restart of the agent discards it, and a full socket cannot report that it is full.
-Each case would make a partial trace `complete`, so the watermarks would have to stay as the fallback, with a rule for switching between the two.
 
 ## Open
 

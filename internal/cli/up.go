@@ -86,7 +86,7 @@ func printCluster(output io.Writer, cluster *localcluster.Cluster, dataDirectory
 	const maxListedAgents = 8
 	fmt.Fprintf(output, "Retrace is ready (coordinators: %d, agents: %d). Press Ctrl-C to stop it.\n\n", len(cluster.Coordinators), len(cluster.Agents))
 	fmt.Fprintf(output, "Web UI and API  %s\nAll nodes       %s\n\n", cluster.Coordinators[0].APIURL, filepath.Join(dataDirectory, "cluster.json"))
-	table := terminal.NewTable(output, "AGENT", "OTLP/HTTP", "OTLP/GRPC", "RETRACE_SOCKET (GO LIBRARY)")
+	table := terminal.NewTable(output, "AGENT", "OTLP/HTTP", "OTLP/GRPC", "RETRACE_SOCKET")
 	for _, node := range cluster.Agents[:min(len(cluster.Agents), maxListedAgents)] {
 		table.AddRow(node.Name, node.HTTPURL, node.GRPCAddress, node.SocketPath)
 	}

@@ -20,7 +20,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 )
 
-var roundCount = flag.Int("rounds", 3, "alternating runs of each configuration in BenchmarkSpanCPU")
+var (
+	roundCount         = flag.Int("rounds", 3, "alternating runs of each configuration in BenchmarkSpanCPU")
+	configurationNames = flag.String("configurations", "queue,queue+pipeline,otlp", "what BenchmarkSpanCPU compares with the untraced program and the stock SDK")
+)
 
 // spanRates has the spans per second of each language. Its stock SDK sustains that rate on one core.
 var spanRates = map[stack.Language]int{stack.Java: 50_000, stack.Python: 4000, stack.Node: 25_000}
@@ -105,8 +108,13 @@ func sumMetric(b testing.TB, agent *localcluster.Node, metricName string) (count
 // BenchmarkSpanCPU measures the whole process's CPU per span, in a program that only calls the tracing API.
 func BenchmarkSpanCPU(b *testing.B) {
 	d, _ := startCluster(b, []string{"host"}, bytesize.GB, 1)
-	configurations := []configuration{untracedConfiguration, stockConfiguration, queueConfiguration, secondPipelineConfiguration, otlpConfiguration}
-	for _, l := range loaders {
+	configurations := []configuration{untracedConfiguration, stockConfiguration}
+	for _, c := range []configuration{queueConfiguration, secondPipelineConfiguration, otlpConfiguration} {
+		if slices.Contains(strings.Split(*configurationNames, ","), c.name) {
+			configurations = append(configurations, c)
+		}
+	}
+	for _, l := range append(slices.Clone(loaders), nodeWithoutAddonLoader) {
 		b.Run(l.name, func(b *testing.B) {
 			costs := map[string][]float64{}
 			for range *roundCount {
@@ -126,7 +134,7 @@ func BenchmarkSpanCPU(b *testing.B) {
 			getMedian := func(name string) float64 { return slices.Sorted(slices.Values(costs[name]))[*roundCount/2] }
 			untraced, stock := getMedian(untracedConfiguration.name), getMedian(stockConfiguration.name)
 			for _, c := range configurations {
-				fmt.Printf("%-10s %-14s CPU µs per span: %.2f; ratio to stock %.2f, or %.2f without the untraced cost\n",
+				fmt.Printf("%-18s %-14s CPU µs per span: %.2f; ratio to stock %.2f, or %.2f without the untraced cost\n",
 					l.name, c.name, costs[c.name], getMedian(c.name)/stock, (getMedian(c.name)-untraced)/(stock-untraced))
 			}
 		})
