@@ -127,3 +127,34 @@ tests:
         exp_alerts:
           - exp_labels: {instance: dead, job: retrace, severity: critical}
             exp_annotations: {summary: "Coordinator dead does not answer, so its shards have one replica fewer. Run `retrace status`."}
+  - interval: 1m
+    input_series:
+      - {series: 'retrace_coordinator_triggers_total{name="storm",outcome="accepted"}', values: 0+100x20}
+      - {series: 'retrace_coordinator_slow_answers_total', values: 0+20x20}
+      - {series: 'retrace_coordinator_finished_traces_total{status="incomplete",gap="none"}', values: 0+60x20}
+      - {series: 'retrace_coordinator_finished_traces_total{status="complete",gap="none"}', values: 0+40x20}
+      - {series: 'retrace_coordinator_drain_seconds{shard="0"}', values: 180x20}
+      - {series: 'retrace_coordinator_work_share_ratio{instance="processors"}', values: 0.5x20}
+      - {series: 'retrace_coordinator_work_share_ratio{instance="network"}', values: 0x20}
+      - {series: 'retrace_coordinator_network_slow{instance="network"}', values: 1x20}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: RetraceCoordinatorSlow
+        exp_alerts:
+          - exp_labels: {instance: processors, severity: warning}
+            exp_annotations: {summary: "processors is slower than its peers, and has given work to them."}
+      - eval_time: 20m
+        alertname: RetraceBacklogLong
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: Deferred traces need 3m 0s to drain. Until then only their hosts have them.}
+      - eval_time: 20m
+        alertname: RetraceAnswersSlow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: Over a tenth of the answers to triggers take 1.5 s or more. See retrace_coordinator_stage_seconds.}
+      - eval_time: 20m
+        alertname: RetraceTracesUnverified
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: Most traces with no gap end unverified. Their field missing names the host and the reason.}
