@@ -78,8 +78,8 @@ type Summary struct {
 	// MatchedSpans has the first three of the MatchedSpanCount spans that Query.TraceQL selects.
 	MatchedSpans     []MatchedSpan `json:"matched_spans,omitempty"`
 	MatchedSpanCount int           `json:"matched_span_count,omitempty"`
-	// FailingSpan is the first to start of the spans that have an error and no descendant with one. It needs Query.WithFailingSpan, and a
-	// trace of at most 10,000 spans.
+	// FailingSpan is the first to start of the spans that have an error and no descendant with one. It needs Query.WithFailingSpan, and is
+	// nil for a trace of over 10,000 spans, or one that could not be read in time.
 	FailingSpan *MatchedSpan `json:"failing_span,omitempty"`
 }
 

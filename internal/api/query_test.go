@@ -3,6 +3,10 @@ package api
 import (
 	"net/url"
 	"testing"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // spanRange covers the spans of newFakeBackend.
@@ -17,6 +21,14 @@ func TestSearchListsSelectedSpans(t *testing.T) {
 		`"matched_spans":[{"span_id":"0000000000000002"`, `"service":"shop/web","host":"agent-0","has_error":true`,
 		`"attributes":{".attempt":"3","statusMessage":"declined"}}],"matched_span_count":1}]`, `"covered_to":`)
 	checkResponse(t, base+"{status=error}&status=complete", 200, `"traces":[]`)
+}
+
+func TestSearchNamesTheFailingSpanIfItIsReadable(t *testing.T) {
+	backend := newFakeBackend()
+	base := startServer(t, backend, "") + "/api/v1/traces?failing_span=true"
+	checkResponse(t, base, 200, `"failing_span":{"span_id":"0000000000000002"`, `"status_message":"declined"`)
+	backend.addTrace(unavailableTrace, []manifest.Missing{{Host: "agent-4", Reason: model.ReasonUnreachable}}, newSpan("checkout", 1, 0))
+	checkResponse(t, base, 200, otlptest.NewTraceID(unavailableTrace).String(), otlptest.NewTraceID(incompleteTrace).String())
 }
 
 func TestMetricsAndCompare(t *testing.T) {

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 	"github.com/dalmora-pay/retrace/internal/query"
-	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
 
 func parseParameters(request *http.Request) (url.Values, error) {
@@ -51,17 +49,17 @@ func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request)
 	}
 	page := buildPage(traces, result, pageSize, startTime)
 	if getParameter(parameters, "failing_span") != "" {
-		if err := e.addFailingSpans(request.Context(), page.Traces); err != nil {
-			return err
-		}
+		e.addFailingSpans(request.Context(), page.Traces)
 	}
 	stream := e.newStream(writer, request, jsonContentType)
 	return stream.finishResponse(e.Budget.RunTask(request.Context(), func() error { return json.NewEncoder(stream).Encode(page) }))
 }
 
-// addFailingSpans skips a trace with undecodable spans, which its own page reports.
-func (e endpoints) addFailingSpans(ctx context.Context, summaries []client.Summary) error {
-	const maxSpanCount = 10_000 // A page of larger traces would take seconds to read.
+// addFailingSpans leaves out those that it cannot read soon. The results are right without them, and a trace's own page reports why.
+func (e endpoints) addFailingSpans(ctx context.Context, summaries []client.Summary) {
+	const maxSpanCount, timeout = 10_000, 2 * time.Second // One larger trace could take all of that time.
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	var ids []model.TraceID
 	summariesByID := make(map[model.TraceID]*client.Summary)
 	for index := range summaries {
@@ -70,12 +68,9 @@ func (e endpoints) addFailingSpans(ctx context.Context, summaries []client.Summa
 			summariesByID[summary.TraceID] = summary
 		}
 	}
-	return e.Backend.ForEachTrace(ctx, ids, func(id model.TraceID, stored model.StoredTrace) (err error) {
-		summariesByID[id].FailingSpan, err = query.FindFailingSpan(ctx, e.Budget, id, stored)
-		if errors.Is(err, assembly.ErrDamaged) {
-			return nil
-		}
-		return err
+	_ = e.Backend.ForEachTrace(ctx, ids, func(id model.TraceID, stored model.StoredTrace) error {
+		summariesByID[id].FailingSpan, _ = query.FindFailingSpan(ctx, e.Budget, id, stored)
+		return ctx.Err()
 	})
 }
 

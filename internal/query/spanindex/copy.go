@@ -28,8 +28,6 @@ const (
 	// listTimeout bounds the wait for a replica that is down, and listInterval how often that wait recurs.
 	listTimeout  = 2 * time.Second
 	listInterval = time.Minute
-	// copyTimeout allows about 3 MB/s for the largest file.
-	copyTimeout = 5 * time.Minute
 )
 
 // Peers is the part of peer.Client that reaches the Index of the other replicas.
@@ -162,7 +160,7 @@ func (x *Index) copyOnce(ctx context.Context, state *catalog.Catalog, holes []ca
 
 // copyFile takes the Size of remote or its CoreBytes.
 func (x *Index) copyFile(ctx context.Context, remote peerFile, length int64) (*file, error) {
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peer.GetTransferTimeout(length))
 	defer cancel()
 	return x.writeCopy(remote.Coverage, func(output io.Writer) error {
 		return x.options.Peers.CopyBody(ctx, remote.replica, fmt.Sprint(peerPath, remote.Name, "?length=", length), output)

@@ -58,7 +58,7 @@ func (x *Index) fetchBuilderState(ctx context.Context, peers []peer.Replica) *pe
 }
 
 // followOnce copies the newest file of source that adds anything. It replaces the files that it overlaps, such as the inputs of its merge.
-func (x *Index) followOnce(ctx context.Context, state *catalog.Catalog, source *peerState) (hasCopied bool, err error) {
+func (x *Index) followOnce(ctx context.Context, state *catalog.Catalog, source *peerState) (hasChanged bool, err error) {
 	m := &x.maintenance
 	if m.isSettled {
 		return false, nil
@@ -86,7 +86,7 @@ func (x *Index) followOnce(ctx context.Context, state *catalog.Catalog, source *
 		}
 		return true, x.replaceFiles(overlapping, copied, nil)
 	}
-	return false, nil
+	return x.dropOldTokensOnce() // It has some if it has been the builder.
 }
 
 func listOverlappingFiles(files []*file, covered coverage) []*file {
