@@ -170,7 +170,7 @@ func (e endpoints) compareSpans(writer http.ResponseWriter, request *http.Reques
 		}
 	}
 	if getParameter(parsed.parameters, "triggered_from") != "" || getParameter(parsed.parameters, "triggered_to") != "" {
-		if compared.Traces.From, compared.Traces.To, err = parseSpanRange(parsed.parameters, "triggered_from", "triggered_to", parseTime); err != nil {
+		if compared.TriggeredFrom, compared.TriggeredTo, err = parseSpanRange(parsed.parameters, "triggered_from", "triggered_to", parseTime); err != nil {
 			return err
 		}
 	}

@@ -47,6 +47,8 @@ type AggregateRequest struct {
 	Field   traceql.Field `json:",omitzero"`  // For aggregateValues.
 	// Operations and Values are the parts of the only keys that aggregateBaseline counts.
 	Operations, Values [][]byte `json:",omitempty"`
+	// SelectedAccepted has the first triggers of the traces in which aggregateBaseline leaves out the selected spans.
+	SelectedAccepted spanindex.Range `json:",omitzero"`
 	// CountsEveryTrace includes the traces in which the first query selects no span.
 	CountsEveryTrace bool `json:",omitempty"`
 }
@@ -75,7 +77,7 @@ func newCounter(request *AggregateRequest, query *traceql.Query) (*table, traceC
 		return cells, newSelectedCounter(cells), nil
 	case aggregateBaseline:
 		cells.policy = failWhenFull
-		return cells, newBaselineCounter(cells, slices.Concat(request.Operations, request.Values), convertRange(request.Traces.From, request.Traces.To)), nil
+		return cells, newBaselineCounter(cells, slices.Concat(request.Operations, request.Values), request.SelectedAccepted), nil
 	case aggregateKeys:
 		return cells, newKeyCounter(cells), nil
 	case aggregateValues:
@@ -102,9 +104,6 @@ func (e *Engine) Aggregate(ctx context.Context, shard Shard, request AggregateRe
 	cells, countTrace, err := newCounter(&request, p.Queries[0])
 	if err != nil {
 		return result, err
-	}
-	if request.Kind == aggregateBaseline {
-		p.Bounds.Accepted = spanindex.AllTimes
 	}
 	visitsAll := request.CountsEveryTrace || request.Kind == aggregateBaseline
 	s := &scan{engine: e, shard: shard, plan: p, visitsAll: visitsAll, countBytes: cells.countBytes, memory: memoryAccount{limits: e.budget}}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/traceql"
 )
 
@@ -35,12 +36,24 @@ var outcomeKeys = []string{
 
 var outcomePrefixes = []string{"error.", "exception.", "otel.status_"}
 
-// CompareRequest asks for the Limit values that most distinguish the selected spans. Traces.From and Traces.To restrict only the selected
-// spans, so those of other times are in the baseline.
+// CompareRequest asks for the Limit values that most distinguish the selected spans.
 type CompareRequest struct {
 	Filter
 	Limit   int
 	Timeout time.Duration
+	// TriggeredFrom and TriggeredTo, unless they are zero, select spans only in the traces whose first trigger is in that range. SpanFrom
+	// and SpanTo then bound the first trigger of the baseline's traces.
+	TriggeredFrom, TriggeredTo time.Time
+}
+
+// splitFilter returns the filters of the selected spans and of the baseline.
+func (r *CompareRequest) splitFilter() (selected, baseline Filter) {
+	if r.TriggeredFrom.IsZero() {
+		return r.Filter, r.Filter
+	}
+	selected = Filter{Queries: r.Queries, Traces: model.Query{From: r.TriggeredFrom, To: r.TriggeredTo}}
+	baseline = Filter{Queries: r.Queries, Traces: model.Query{From: r.SpanFrom, To: r.SpanTo}}
+	return selected, baseline
 }
 
 // comparedValue sums one value over the operations.
@@ -77,12 +90,14 @@ func Compare(ctx context.Context, cluster Cluster, request CompareRequest) (*cli
 		return nil, err
 	}
 	deadline := time.Now().Add(request.Timeout)
+	selectedFilter, baselineFilter := request.splitFilter()
 	c := comparison{baseline: new(mergedCells)}
-	if c.selected, err = aggregateShards(ctx, cluster, AggregateRequest{Filter: request.Filter, Kind: aggregateSelected, Timeout: request.Timeout * 2 / 5}); err != nil {
+	if c.selected, err = aggregateShards(ctx, cluster, AggregateRequest{Filter: selectedFilter, Kind: aggregateSelected, Timeout: request.Timeout * 2 / 5}); err != nil {
 		return nil, err
 	}
 	if baselineRequest := c.selectFrequentKeys(); len(baselineRequest.Operations) > 0 {
-		baselineRequest.Filter = request.Filter
+		baselineRequest.Filter = baselineFilter
+		baselineRequest.SelectedAccepted = convertRange(request.TriggeredFrom, request.TriggeredTo)
 		baselineRequest.Timeout = time.Until(deadline)
 		if c.baseline, err = aggregateShards(ctx, cluster, baselineRequest); err != nil {
 			return nil, err

@@ -65,15 +65,17 @@ func TestOverviewCountsTraces(t *testing.T) {
 	assert.Equal(t, []string{"20 30 19", "30 50 0", "50 70 0", "70 100 0", "100 150 40"}, buckets)
 }
 
-// TestCompareUsesOtherTimesAsBaseline selects every span of the ledger in the last 20 s. Their version, host and port tie, and the
+// TestCompareUsesOtherTimesAsBaseline selects every span of the ledger in the first 10 s of its failure. Their version, host and port tie, and the
 // root's source port does not count.
 func TestCompareUsesOtherTimesAsBaseline(t *testing.T) {
 	request := query.CompareRequest{Filter: createFilter(`{ name = "post" }`), Limit: 5, Timeout: noTimeout}
-	request.Traces = model.Query{From: baseTime.Add(40 * time.Second), To: baseTime.Add(time.Minute)}
+	request.TriggeredFrom = baseTime.Add(40 * time.Second)
+	request.TriggeredTo = baseTime.Add(50 * time.Second)
+	request.SpanTo = request.TriggeredTo
 	request.Queries = append(request.Queries, `{ .retrace.trigger != "slow" || trace:id =~ ".*[02468ace]" }`)
 	result, err := query.Compare(t.Context(), storeIncident(t), request)
 	require.NoError(t, err)
-	assert.Equal(t, [2]float64{40, 40}, [2]float64{result.SelectedSpans, result.BaselineSpans}, "the second query leaves half of the earlier traces")
+	assert.Equal(t, [2]float64{20, 40}, [2]float64{result.SelectedSpans, result.BaselineSpans}, "the second query leaves half of the earlier traces")
 	var keys []string
 	for _, value := range result.Values {
 		keys = append(keys, value.Key)

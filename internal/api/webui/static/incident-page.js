@@ -13,10 +13,6 @@ import { createServiceMap } from './service-map.js';
 
 const REFRESH_INTERVAL_MS = 10_000;
 const EXAMPLE_COUNT = 8;
-/** Spans start before their trigger by the duration of their trace, and by the time that a rule or a caller takes to send it. */
-const TRIGGER_DELAY_MS = 30_000;
-/** A wrong clock can make a trace seem to last for years. */
-const MAX_LEAD_MS = 3_600_000;
 
 /** @param {string} title @param {string} hint */
 function createPanel(title, hint) {
@@ -124,7 +120,7 @@ class IncidentPage {
       if (number === this.#selectionNumber && !isPaused()) updateChildren(container, content);
     };
     const spans = view.selectSpans(overview);
-    const comparisonPath = view.getComparisonPath(spans.query, Math.min((overview.durations.at(-1)?.max_ms ?? 0) + TRIGGER_DELAY_MS, MAX_LEAD_MS));
+    const comparisonPath = view.getComparisonPath(spans.query);
     const searchPath = `traces?${view.buildSearch(view.selection, ...view.listImpliedQueries())}&limit=${EXAMPLE_COUNT}&failing_span=true`;
     await Promise.all([
       loadPanel(this.#comparison.content, 'The comparison failed', async () => createComparison(view, await callAPI(comparisonPath), spans)),

@@ -138,13 +138,11 @@ export class IncidentView {
       : { query: formatFilter('duration >= trace:duration / 2'), description: 'spans that take at least half of their trace' };
   }
 
-  /** The range is wider by leadMilliseconds, because spans precede or follow the trigger. @param {string} query @param {number} leadMilliseconds */
-  getComparisonPath(query, leadMilliseconds) {
-    const { start = formatISO(this.from), end = formatISO(this.to) } = this.selection;
-    return `compare?${this.#buildParameters([query], {
-      from: formatISO(Math.max(0, Math.min(this.from, Date.parse(start)) - leadMilliseconds)), to: formatISO(Math.max(this.to, Date.parse(end)) + leadMilliseconds),
-      triggered_from: start, triggered_to: end, limit: '8',
-    })}`;
+  /** @param {string} query */
+  getComparisonPath(query) {
+    const [from, to] = [formatISO(this.from), formatISO(this.to)];
+    const { start = from, end = to } = this.selection;
+    return `compare?${this.#buildParameters([query], { from, to, triggered_from: start, triggered_to: end, limit: '8' })}`;
   }
 
   /** Returns the selection in words. */

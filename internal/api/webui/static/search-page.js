@@ -23,7 +23,7 @@ const RESULT_COLUMNS = [
   { title: 'Trace duration', isNumber: true, render: (trace) => formatDuration(trace.duration_ms) },
   { title: 'Status', render: (trace) => [createStatusBadge(trace), createUnverifiedNote(trace)] },
   { title: 'Triggers', render: (trace) => formatList(trace.trigger_names, 3) },
-  { title: 'Services', render: (trace) => formatList(trace.services, 3) },
+  { title: 'Services', render: (trace) => formatList(trace.services, trace.failing_span ? 1 : 3) },
   { title: 'Spans', isNumber: true, render: (trace) => formatCount(trace.span_count) },
   { title: 'Hosts', isNumber: true, render: (trace) => formatCount(trace.host_count) },
   { title: 'Triggered', isNumber: true, render: (trace) => formatTime(trace.accepted_at) },
@@ -47,7 +47,7 @@ function createFailureLink(trace) {
 function createTraceLink(trace) {
   return [
     createElement('a.trace-link', { href: `/traces/${trace.trace_id}` }, formatRootName(trace) || 'No root span'),
-    trace.has_error && createBadge('error', 'error'),
+    trace.has_error && !trace.failing_span && createBadge('error', 'error'),
     createElement('div.identifier', {}, trace.trace_id),
     trace.matched_spans?.slice(0, MAX_SHOWN_SPAN_COUNT).map((span) => createElement('div.matched-span', {},
       createElement('a', { href: getSpanURL(trace, span) }, `${span.service}: ${span.name}`),
