@@ -8,7 +8,7 @@ and one coordinator's restart stopped the answers of all shards for seconds. Not
 ## What is sent
 
 Sums over all coordinators, from 10 s to 20 s of a later run (seed 31) with a tick of 80 ms. That run is invalid, because up to 3.6 cores of a machine were stolen, and it deferred
-most triggers. It collected about 50,000 traces/s in this period. The columns for a trace divide by 60,000.
+most triggers. The reports of this period are those of about 50,000 traces/s. The columns for a trace divide by 60,000.
 
 | Message | Per second | MB/s | Per trace | Grows with |
 |---|---|---|---|---|
@@ -44,7 +44,7 @@ the bytes in the first two rows, and the rest is spread over the cache misses of
 | Granted pins were fetched | A gateway lowered the inline credit whenever 256 KiB waited behind a write, which a lack of CPU causes too. | The write must have stalled for 160 ms, on a node that is not saturated. |
 
 In the later run the feed's bytes per key and agent stayed within 3.8 to 3.9 until the storm's end. With three coordinators on one core, one of them sent 7,251 pin requests in the middle of the peak
-with the old rule for the credit, about 3,500 with the 160 ms alone, and 24 with no rule. With the final rule four runs had 43 to 7,057, so the cause is reduced and not gone.
+with the old rule for the credit, about 3,500 with the 160 ms alone, and 24 with no rule. With the final rule six runs had 29 to 47.
 
 ## The path of a trigger and its answer
 
@@ -63,7 +63,8 @@ The local runs shared a busy machine, and had three coordinators on 4 cores with
 |---|---|---|---|
 | The ack does not wait | 90 hosts, 3,700/s, a forced tick of 80 ms; admission to first revision, mean ms | 233 | 190; 203 |
 | The commit overtakes, and busy hosts do not wait | The same; pin p50/p99 ms | 166/400; 180/334 | 147/273; and 314/672 in a disturbed run |
-| Triggers overtake reports | `burst.yaml`, 5,000/s, coordinators on one core; pin p50/p99 ms | 907/3,328 | 672/1,827; 646/1,864. These two refused 4% and 2%, against none. |
+| Triggers overtake reports | `burst.yaml`, 5,000/s, coordinators on one core; pin p50/p99 ms | 758/1,526; 758/1,620; 758/1,620 | 1,023/2,231, with 1.3% refused; 539/1,108; 620/1,381 |
+| The same, before the window followed the network's delay | The same | 907/3,328 | 672/1,827; 646/1,864, with 4% and 2% refused |
 | Aligned phases of services and agents | `steady.yaml` on 10 hosts, a forced tick of 20 ms; pin p50 ms | 46; 48 | 49; 50. The next row's wait hid it. |
 | Only keys make a storm | The same | 49; 50 | 36; 36. p99 stayed at 80 to 100 ms. |
 
@@ -71,5 +72,7 @@ The local runs shared a busy machine, and had three coordinators on 4 cores with
 
 - **The answer waits for the slowest current host of 4,000.** With ten slow hosts and stolen time, a gateway's batch took 150 ms to settle on average, and the age of the current hosts' answers was 430 to 800 ms. Its bound of 500 ms is a promise.
 - **A missed phase costs a whole tick.** From admission to the feed took 76 to 100 ms on coordinators whose log writes took under 2 ms, and 130 to 230 ms on the starved ones. We estimate that a tick of 40 ms would cost 80 µs per trace.
+- **A saturated coordinator has no priorities.** With three on one core, a commit takes about 200 ms, probably because each goroutine on a trigger's path waits in the run queue behind the collection. Limiting the runnable
+  bulk work to the processor count was not tried.
 - **`steady.yaml` at a pin p99 of 30 ms on one core.** A tick of 20 ms needs 39 ms plus the time to write to 107 agents, and a shorter one [costs 40% more](merged-feed.md#the-interval).
   Sending each batch as soon as all leaders have committed would save an estimated 7 ms. The same frames make an agent pay more for the feed at 2,000 triggers/s than in a storm.
