@@ -10,9 +10,9 @@ import "time"
 const (
 	// Period is the time between the flushes of a busy sender.
 	Period = 20 * time.Millisecond
-	// AgentPhase is when a busy agent writes to its gateway, one hop before PhaseToLeaders. ServicePhase is when a busy service writes
-	// to its agent, one hop before that.
-	AgentPhase   = Period - hopTime
+	// AgentPhase is when a busy agent writes to its gateway, one hop before PhaseToLeaders.
+	AgentPhase = Period - hopTime
+	// ServicePhase is when a busy service writes to its agent, one hop before AgentPhase.
 	ServicePhase = AgentPhase - hopTime
 	hopTime      = 2 * time.Millisecond
 )
