@@ -44,6 +44,9 @@ loop to sustain itself: the old code also recovered when the limit ended.
 The first version made an agent move six times within 3 s of a stall's end, because the three gateways' reports arrived at different times and all called themselves slow.
 While all its gateways are congested, an agent now ignores that claim, and moves at most once in as many seconds as the factor.
 
+The next run at full size on 9 coordinators had no ended link, no Raft stream that timed out and no election without a transfer in its first 150 s. The factor reached 8 on one node.
+That run also had the cheaper replays and the new window, and other machines.
+
 ## What remains
 
 - At a sudden onset all nodes can call themselves slow, because the peers' delays travel with the answers that are late.

@@ -32,7 +32,11 @@ the bytes in the first two rows, and the rest is spread over the cache misses of
 | Option for fewer bytes | Verdict |
 |---|---|
 | Reports on direct connections, flushed every 640 ms | Calculated. It saves 60 µs for a trace of 100 KB, adds 66 µs for 2.2 frames, and delays the answer by 320 ms. |
-| `--direct-sessions-rate` by default | Not changed. We estimate 10 µs and 5 KB per trace, because few hosts send one leader enough. [Direct sessions](direct-sessions.md) has the local runs, and it was not run at full size. |
+| `--direct-sessions-rate` by default | Not changed. At the 300 KB/s from which it costs no CPU time, we estimate a gain of at most 10 µs and 5 KB per trace. [Direct sessions](direct-sessions.md) has the local runs, and it was not run at full size. |
+
+With traces of 100 KB (`fleet-brief.yaml` on 21, one invalid run) the interfaces bind: the busiest had about 230 MB/s in each direction. The second hop of the reports was 62 MB/s of each direction, and the feed 57 MB/s of the output.
+Coordinators received 93 KB per trace. Only direct sessions on nearly all hosts would reach 60 KB, and 4,000 agents on each coordinator lengthen the feed's interval to 500 ms. A rate of 25 KB/s would move an estimated
+quarter of the hosts and save a tenth of the bytes. Neither was run.
 
 ## Faults that only the full size showed
 
