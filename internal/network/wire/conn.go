@@ -95,14 +95,11 @@ func (c *Conn) Send(priority Priority, messages []byte) {
 func (c *Conn) sendOnChannel(channel ChannelID, priority Priority, messages []byte) {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	c.sendLocked(c.selectQueue(priority), channel, priority, messages)
-}
-
-func (c *Conn) selectQueue(priority Priority) *frameQueue {
+	queue := &c.control
 	if priority == Bulk {
-		return &c.bulk
+		queue = &c.bulk
 	}
-	return &c.control
+	c.sendLocked(queue, channel, priority, messages)
 }
 
 func (c *Conn) sendLocked(queue *frameQueue, channel ChannelID, priority Priority, messages []byte) {

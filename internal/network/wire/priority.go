@@ -2,7 +2,8 @@ package wire
 
 import "time"
 
-// Priority says how soon a message is written. All priorities except Bulk share one queue and keep their order.
+// Priority says how soon a message is written. All priorities except Bulk share one queue and keep their order,
+// apart from Channel.SendAhead.
 type Priority uint8
 
 const (
