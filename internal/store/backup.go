@@ -18,6 +18,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
@@ -145,7 +146,7 @@ func (s *Shard) readBackupChunk(ctx context.Context, selected BackupRange, maxWh
 			traces, err = s.readLivePayloads(ctx, state, traces)
 		}
 		if err == nil {
-			_, err = s.judgeHistories(ctx, traces, manifest.MaxTime, func(rank int) int64 { return traces[rank].firstPosition + 1 })
+			_, err = s.judgeHistories(ctx, traces, manifest.MaxTime, func(rank int) int64 { return traces[rank].FirstPosition + 1 })
 		}
 		if chunk.End = end; err == nil {
 			err = chunk.setSegment(traces)
@@ -160,14 +161,14 @@ func (s *Shard) readBackupChunk(ctx context.Context, selected BackupRange, maxWh
 
 // readLivePayloads completes the result of readSegments. An interrupted purge may have erased the payload of an expired trace and left
 // its page, so after a failure it leaves out such pages.
-func (s *Shard) readLivePayloads(ctx context.Context, state *catalog.Catalog, traces []tracePages) ([]tracePages, error) {
+func (s *Shard) readLivePayloads(ctx context.Context, state *catalog.Catalog, traces []pagereader.Trace) ([]pagereader.Trace, error) {
 	failure := s.readBackupData(ctx, state, traces)
-	var live []tracePages
+	var live []pagereader.Trace
 	for _, trace := range traces {
-		if page := &trace.pages[0]; page.Header.Revision > 1 && len(page.Earlier) == 0 && (failure != nil || len(trace.payloadLosses) > 0) {
+		if page := &trace.Pages[0]; page.Header.Revision > 1 && len(page.Earlier) == 0 && (failure != nil || len(trace.PayloadLosses) > 0) {
 			if position, err := s.findFirstLivePosition(ctx, page.Header.TraceID); err != nil {
 				return nil, cmp.Or(failure, err)
-			} else if position > trace.firstPosition {
+			} else if position > trace.FirstPosition {
 				continue
 			}
 		}
@@ -183,9 +184,9 @@ func (s *Shard) readLivePayloads(ctx context.Context, state *catalog.Catalog, tr
 // of each is the last byte of its segment.
 func (s *Shard) readSegments(
 	ctx context.Context, state *catalog.Catalog, pack catalog.Pack, extent catalog.Extent, maxWholeBytes int64,
-) (traces []tracePages, offset int64, err error) {
-	reader := traceReader{packs: s.backend.NewReader(), state: state}
-	defer reader.packs.Close()
+) (traces []pagereader.Trace, offset int64, err error) {
+	reader := pagereader.Reader{Packs: s.backend.NewReader(), State: state}
+	defer reader.Packs.Close()
 	hasLoss := state.HasLoss()
 	hasLargePayload := func(page segment.Page) bool { return page.Payload.Range.Length() > maxWholeBytes }
 	var size int64
@@ -202,15 +203,15 @@ func (s *Shard) readSegments(
 			continue
 		}
 		var pages []segment.Page
-		header, err := s.indexer.ReadSegmentHeader(ctx, reader.packs, pack.ID, offset)
+		header, err := s.indexer.ReadSegmentHeader(ctx, reader.Packs, pack.ID, offset)
 		var isLarge bool
 		if err == nil && header.Length > maxWholeBytes {
-			err = s.indexer.ReadFooter(ctx, reader.packs, pack.ID, offset, func(_ catalog.Extent, footer table.Decoded) {
+			err = s.indexer.ReadFooter(ctx, reader.Packs, pack.ID, offset, func(_ catalog.Extent, footer table.Decoded) {
 				isLarge = slices.ContainsFunc(footer.ListRows(), func(row table.Row) bool { return row.PageLength > segment.StreamBufferBytes })
 			})
 		}
 		if err == nil && !isLarge {
-			err = reader.packs.Read(ctx, pack.ID, offset, make([]byte, header.Length), func(data []byte) (err error) {
+			err = reader.Packs.Read(ctx, pack.ID, offset, make([]byte, header.Length), func(data []byte) (err error) {
 				// This copy may predate an erasure whose tombstone has expired.
 				if err = segment.ErasePages(data, header.Location, pack.Erased); err == nil {
 					pages, err = segment.DecodePages(data)
@@ -223,13 +224,13 @@ func (s *Shard) readSegments(
 			pages, largePages, err = s.readPagesSeparately(ctx, &reader, pack, offset)
 		}
 		for index := 0; index < len(pages) && err == nil; index++ {
-			if id := pages[index].Header.TraceID; !state.IsHidden(id) && pages[index].Header.Revision != discardedRevision {
-				trace := tracePages{firstPosition: pack.Position + offset + header.Length - 1, largePage: largePages[index]}
+			if id := pages[index].Header.TraceID; !state.IsHidden(id) && pages[index].Header.Revision != pagereader.DiscardedRevision {
+				trace := pagereader.Trace{FirstPosition: pack.Position + offset + header.Length - 1, LargePage: largePages[index]}
 				if hasLoss {
-					trace.segmentLoss, err = s.findLosses(ctx, &reader, id)
+					trace.SegmentLoss, err = s.findLosses(ctx, &reader, id)
 				}
-				trace.pages, size = pages[index:index+1], size+pages[index].Payload.Range.Length()
-				trace.dropLostPayloads(state, true)
+				trace.Pages, size = pages[index:index+1], size+pages[index].Payload.Range.Length()
+				trace.DropLostPayloads(state, true)
 				traces = append(traces, trace)
 			}
 		}
@@ -243,23 +244,23 @@ func (s *Shard) readSegments(
 
 // readPagesSeparately returns the pages of the segment at offset. Those in largePages, by their index, lack their span data.
 func (s *Shard) readPagesSeparately(
-	ctx context.Context, reader *traceReader, pack catalog.Pack, offset int64,
+	ctx context.Context, reader *pagereader.Reader, pack catalog.Pack, offset int64,
 ) (pages []segment.Page, largePages map[int]index.Location, err error) {
 	var rows []table.Row
-	if err := s.indexer.ReadFooter(ctx, reader.packs, pack.ID, offset, func(_ catalog.Extent, footer table.Decoded) { rows = footer.ListRows() }); err != nil {
+	if err := s.indexer.ReadFooter(ctx, reader.Packs, pack.ID, offset, func(_ catalog.Extent, footer table.Decoded) { rows = footer.ListRows() }); err != nil {
 		return nil, nil, err
 	}
-	largePages, pageReader := make(map[int]index.Location), traceReader{packs: reader.packs, state: reader.state}
+	largePages, pageReader := make(map[int]index.Location), pagereader.Reader{Packs: reader.Packs, State: reader.State}
 	for _, row := range rows {
 		location := index.Location{Position: pack.Position + offset + int64(row.PageOffset), Length: row.PageLength}
-		pageReader.withData = location.Length <= segment.StreamBufferBytes
-		page, found, err := pageReader.readPage(ctx, row.TraceID, location)
-		if pageReader.buffer = nil; err != nil {
+		pageReader.WithData = location.Length <= segment.StreamBufferBytes
+		page, found, err := pageReader.ReadPage(ctx, row.TraceID, location)
+		if pageReader.Buffer = nil; err != nil {
 			return nil, nil, err
 		} else if !found { // It is erased.
 			continue
 		}
-		if !pageReader.withData || page.Payload.Range.Length() > segment.StreamBufferBytes {
+		if !pageReader.WithData || page.Payload.Range.Length() > segment.StreamBufferBytes {
 			largePages[len(pages)] = location
 		}
 		pages = append(pages, page)
@@ -268,43 +269,43 @@ func (s *Shard) readPagesSeparately(
 }
 
 // readBackupData is readPayloads for the result of readSegments, whose large pages get model.HostData.LoadBlocks. It may be repeated after an error.
-func (s *Shard) readBackupData(ctx context.Context, state *catalog.Catalog, traces []tracePages) error {
+func (s *Shard) readBackupData(ctx context.Context, state *catalog.Catalog, traces []pagereader.Trace) error {
 	for rank := range traces {
 		trace := &traces[rank]
-		if trace.largePage.Length == 0 || trace.positions != nil {
+		if trace.LargePage.Length == 0 || trace.Positions != nil {
 			continue
 		}
-		attached := tracePages{pages: slices.Clone(trace.pages), positions: []int64{trace.largePage.Position}, payloadLosses: trace.payloadLosses}
-		loader := &pageLoader{shard: s, id: trace.pages[0].Header.TraceID}
-		if err := loader.attachToTrace(ctx, &attached, []index.Location{trace.largePage}); err != nil {
+		attached := pagereader.Trace{Pages: slices.Clone(trace.Pages), Positions: []int64{trace.LargePage.Position}, PayloadLosses: trace.PayloadLosses}
+		loader := &pageLoader{shard: s, id: trace.Pages[0].Header.TraceID}
+		if err := loader.attachToTrace(ctx, &attached, []index.Location{trace.LargePage}); err != nil {
 			return err
 		}
-		trace.pages[0], trace.positions, trace.payloadLosses = attached.pages[0], attached.positions, attached.payloadLosses
-		trace.pages[0].Payload = segment.Pointer{} // The loader keeps it in attached.
+		trace.Pages[0], trace.Positions, trace.PayloadLosses = attached.Pages[0], attached.Positions, attached.PayloadLosses
+		trace.Pages[0].Payload = segment.Pointer{} // The loader keeps it in attached.
 	}
 	return s.readPayloads(ctx, state, traces, &lookupBudget{})
 }
 
 // findLosses reports whether a lost segment may have held another page of the trace.
-func (s *Shard) findLosses(ctx context.Context, reader *traceReader, id model.TraceID) (history.Loss, error) {
-	locations, err := s.index.FindPages(reader.state, []model.TraceID{id})
+func (s *Shard) findLosses(ctx context.Context, reader *pagereader.Reader, id model.TraceID) (history.Loss, error) {
+	locations, err := s.index.FindPages(reader.State, []model.TraceID{id})
 	if err != nil {
 		return history.NoLoss, err
 	}
-	trace, err := reader.readTrace(ctx, id, locations[0])
-	return trace.segmentLoss, err
+	trace, err := reader.ReadTrace(ctx, id, locations[0])
+	return trace.SegmentLoss, err
 }
 
-func (chunk *BackupChunk) setSegment(traces []tracePages) error {
+func (chunk *BackupChunk) setSegment(traces []pagereader.Trace) error {
 	pages := make([]segment.Page, len(traces))
 	for index := range traces {
-		revisions, err := traces[index].listStoredRevisions()
+		revisions, err := traces[index].ListStoredRevisions()
 		if err != nil {
 			return err
 		}
 		pages[index] = segment.Page{Revision: revisions[len(revisions)-1], Earlier: revisions[:len(revisions)-1]}
 	}
-	if !slices.ContainsFunc(traces, func(trace tracePages) bool { return trace.largePage.Length > 0 }) {
+	if !slices.ContainsFunc(traces, func(trace pagereader.Trace) bool { return trace.LargePage.Length > 0 }) {
 		chunk.Segment = segment.EncodePages(pages, true)
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
@@ -71,12 +72,12 @@ func (s *Shard) listPackPayloads(ctx context.Context, state *catalog.Catalog, pa
 	for _, page := range expired {
 		isExpired[page.location] = true
 	}
-	reader := traceReader{packs: s.backend.NewReader(), state: state}
-	defer reader.packs.Close()
+	reader := pagereader.Reader{Packs: s.backend.NewReader(), State: state}
+	defer reader.Packs.Close()
 	payloads := make(map[segment.Pointer]bool)
 	for _, row := range rows {
 		location := index.Location{Position: pack.Position + int64(row.PageOffset), Length: row.PageLength}
-		page, found, err := reader.readPage(ctx, row.TraceID, location)
+		page, found, err := reader.ReadPage(ctx, row.TraceID, location)
 		if err != nil {
 			return nil, err
 		}

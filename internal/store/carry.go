@@ -12,6 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
@@ -48,7 +49,7 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 	cutoff := s.clock.GetTime().Add(-s.node.config.getExpiryMargin()).UnixMicro()
 	for index := range builder.Count() {
 		builder.GetRevision(index, &revision)
-		if header := &revision.Header; header.Revision > 1 && header.Revision != discardedRevision &&
+		if header := &revision.Header; header.Revision > 1 && header.Revision != pagereader.DiscardedRevision &&
 			header.AcceptedAtUnixMicro < cutoff && s.outlivesPack(header.TraceID, header.AcceptedAtUnixMicro) {
 			indexes, ids = append(indexes, index), append(ids, header.TraceID)
 		}
@@ -65,14 +66,14 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 	retainedPosition := int64(math.MaxInt64)
 	for rank, trace := range traces {
 		builder.GetRevision(indexes[rank], &revision)
-		pack, _ := state.FindPackAt(trace.firstPosition)
+		pack, _ := state.FindPackAt(trace.FirstPosition)
 		switch {
-		case len(trace.pages) == 0: // An expiry committed while the index was unreadable.
+		case len(trace.Pages) == 0: // An expiry committed while the index was unreadable.
 			if revision.Header.Revision = 1; history.MarkStorageLoss(&revision, history.ConfirmedLoss, manifest.CauseEarlierSpansExpired) == nil {
 				builder.Replace(indexes[rank], &revision, nil)
 			}
 		case !s.outlivesPack(ids[rank], pack.WrittenAtUnixMicro):
-		case s.copyEarlierRevisions(ctx, builder, indexes[rank], &revision, trace.getReplacingPosition(), budget):
+		case s.copyEarlierRevisions(ctx, builder, indexes[rank], &revision, trace.GetReplacingPosition(), budget):
 		case pack.Position < retainedPosition:
 			retained, retainedPosition = pack.ID, pack.Position
 		}
@@ -85,10 +86,10 @@ func (s *Shard) copyEarlierRevisions(
 	ctx context.Context, builder *segment.Builder, index int, revision *model.Revision, startPosition int64, budget *carryBudget,
 ) (isCopied bool) {
 	trace, state, err := s.readForCopy(ctx, revision.Header.TraceID, startPosition, budget)
-	if err != nil || trace.awaitsRepair(state) {
+	if err != nil || trace.AwaitsRepair(state) {
 		return false
 	}
-	earlier, err := trace.listStoredRevisions()
+	earlier, err := trace.ListStoredRevisions()
 	if isCopied = err == nil && len(earlier) > 0; isCopied {
 		builder.Replace(index, revision, earlier)
 	}
@@ -151,8 +152,8 @@ func (s *Shard) findRequiredPosition(state *catalog.Catalog, id model.TraceID, p
 	ctx, cancel := context.WithTimeout(s.ctx, carryTimeout)
 	defer cancel()
 	traces, current, err := s.readCurrentTraces(ctx, []model.TraceID{id}, nil)
-	if err == nil && len(traces[0].pages) > 0 {
-		pack, _ := current.FindPackAt(traces[0].firstPosition)
+	if err == nil && len(traces[0].Pages) > 0 {
+		pack, _ := current.FindPackAt(traces[0].FirstPosition)
 		return pack.Position
 	}
 	// A read that only waited for the index, or that the shard's closure interrupted, does not show that the trace is unreadable.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 )
 
 // These limits count span data twice. Encoding and writing it takes as much again.
@@ -49,7 +50,7 @@ func (b *carryBudget) releasePermit() {
 }
 
 // readForCopy returns a trace with its span data, or ErrLookupTooLarge if that exceeds budget. See readWithinLimit for startPosition.
-func (s *Shard) readForCopy(ctx context.Context, id model.TraceID, startPosition int64, budget *carryBudget) (*tracePages, *catalog.Catalog, error) {
+func (s *Shard) readForCopy(ctx context.Context, id model.TraceID, startPosition int64, budget *carryBudget) (*pagereader.Trace, *catalog.Catalog, error) {
 	limitBytes := int64(maxCarriedBytes)
 	if memoryLimitBytes := s.node.config.MemoryLimitBytes; memoryLimitBytes > 0 {
 		limitBytes = min(limitBytes, memoryLimitBytes/carryLimitDivisor)
@@ -65,28 +66,20 @@ func (s *Shard) readForCopy(ctx context.Context, id model.TraceID, startPosition
 	return s.readWithinLimit(ctx, id, startPosition, budget, limitBytes)
 }
 
-// getReplacingPosition returns the position of the page that has replaced the earlier pages of the trace, or zero.
-func (t *tracePages) getReplacingPosition() int64 {
-	if len(t.pages) == 0 || len(t.pages[0].Earlier) == 0 {
-		return 0
-	}
-	return t.positions[0]
-}
-
 // readWithinLimit neither reads nor counts the pages below startPosition, which is getReplacingPosition of an earlier read.
 func (s *Shard) readWithinLimit(
 	ctx context.Context, id model.TraceID, startPosition int64, budget *carryBudget, limitBytes int64,
-) (*tracePages, *catalog.Catalog, error) {
+) (*pagereader.Trace, *catalog.Catalog, error) {
 	traces, state, err := s.readTracesFrom(ctx, []model.TraceID{id}, startPosition, reserveUpTo(new(limitBytes-budget.usedBytes)))
 	if err != nil {
 		return nil, nil, err
 	}
-	if traces[0].getReplacingPosition() < startPosition { // That page is lost, so the earlier ones count again.
+	if traces[0].GetReplacingPosition() < startPosition { // That page is lost, so the earlier ones count again.
 		return s.readWithinLimit(ctx, id, 0, budget, limitBytes)
 	}
 	usedBytes := budget.usedBytes
-	for index := range traces[0].pages {
-		usedBytes += 2 * traces[0].pages[index].CountDecodedBytes()
+	for index := range traces[0].Pages {
+		usedBytes += 2 * traces[0].Pages[index].CountDecodedBytes()
 	}
 	if usedBytes > limitBytes {
 		return nil, nil, ErrLookupTooLarge

@@ -12,6 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
@@ -104,10 +105,10 @@ func (s *Shard) ReadFinished(ctx context.Context, ids []model.TraceID, positions
 func (s *Shard) ReadStatus(ctx context.Context, id model.TraceID, endPosition int64) (*model.Revision, status.State, error) {
 	state := s.node.coordinator.GetTraceState(s.number, id)
 	traces, _, err := s.readCurrentTraces(ctx, []model.TraceID{id}, nil)
-	if err != nil || len(traces[0].positions) == 0 || slices.Max(traces[0].positions) >= endPosition {
+	if err != nil || len(traces[0].Positions) == 0 || slices.Max(traces[0].Positions) >= endPosition {
 		return nil, state, err
 	}
-	revisions, err := traces[0].listRevisions()
+	revisions, err := traces[0].ListRevisions()
 	if err != nil {
 		return nil, state, err
 	}
@@ -149,10 +150,10 @@ func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, positions
 		for rank := 0; rank < len(traces) && err == nil; rank++ {
 			trace := &finished[rank]
 			trace.IsUnsettled = !isDecided[rank]
-			if trace.Revisions, err = traces[rank].listRevisions(); err == nil && len(trace.Revisions) > 1 {
+			if trace.Revisions, err = traces[rank].ListRevisions(); err == nil && len(trace.Revisions) > 1 {
 				trace.ExportedCount, trace.ExportedPart, err = s.countExportedRevisions(ctx, state, &traces[rank], pages[rank], positions.Start)
 			}
-			if trace.EndPosition = positions.End; len(trace.Revisions) != traces[rank].countRevisions(len(traces[rank].pages)) {
+			if trace.EndPosition = positions.End; len(trace.Revisions) != traces[rank].CountRevisions(len(traces[rank].Pages)) {
 				trace.ExportedCount = 0 // It counts a revision that history.Summarize has removed.
 			}
 		}
@@ -161,58 +162,33 @@ func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, positions
 	return finished, err
 }
 
-// countRevisions counts the revisions of the first pageCount pages.
-func (t *tracePages) countRevisions(pageCount int) int {
-	if pageCount == 0 {
-		return 0
-	}
-	return len(t.pages[0].Earlier) + pageCount
-}
-
-// countFinishedPages returns the count of pages up to the last finished one before position.
-func (t *tracePages) countFinishedPages(position int64) int {
-	count := len(t.pages)
-	for count > 0 && (t.positions[count-1] >= position || t.pages[count-1].Header.Status == model.StatusCollecting) {
-		count--
-	}
-	return count
-}
-
-// findExportedPart returns FinishedTrace.ExportedPart for the segment at position.
-func (t *tracePages) findExportedPart(position int64) *model.Revision {
-	if count := t.countFinishedPages(position); count > 0 && history.HasPartMark(t.pages[count-1].Revision) {
-		return &t.pages[count-1].Revision
-	}
-	return nil
-}
-
 // countExportedRevisions returns FinishedTrace.ExportedCount and ExportedPart for the segment at position. The copies in
 // Page.Earlier count only if their originals prove a delivery: they may come from a backup, have been refused, or precede the
 // first export.
 func (s *Shard) countExportedRevisions(
-	ctx context.Context, state *catalog.Catalog, trace *tracePages, locations []index.Location, position int64,
+	ctx context.Context, state *catalog.Catalog, trace *pagereader.Trace, locations []index.Location, position int64,
 ) (count int, part *model.Revision, err error) {
-	id, pageCount := trace.pages[0].Header.TraceID, trace.countFinishedPages(position)
-	if pageCount > 0 || len(trace.pages[0].Earlier) == 0 || slices.ContainsFunc(state.Refusals, func(refusal catalog.Refusal) bool { return refusal.TraceID == id }) {
-		return trace.countRevisions(pageCount), trace.findExportedPart(position), nil
+	id, pageCount := trace.Pages[0].Header.TraceID, trace.CountFinishedPages(position)
+	if pageCount > 0 || len(trace.Pages[0].Earlier) == 0 || slices.ContainsFunc(state.Refusals, func(refusal catalog.Refusal) bool { return refusal.TraceID == id }) {
+		return trace.CountRevisions(pageCount), trace.FindExportedPart(position), nil
 	}
-	reader := traceReader{packs: s.backend.NewReader(), state: state}
-	defer reader.packs.Close()
-	isReplacing := func(location index.Location) bool { return location.Position == trace.positions[0] }
-	original, err := reader.readTrace(ctx, id, locations[:slices.IndexFunc(locations, isReplacing)])
+	reader := pagereader.Reader{Packs: s.backend.NewReader(), State: state}
+	defer reader.Packs.Close()
+	isReplacing := func(location index.Location) bool { return location.Position == trace.Positions[0] }
+	original, err := reader.ReadTrace(ctx, id, locations[:slices.IndexFunc(locations, isReplacing)])
 	if err != nil {
 		return 0, nil, err
 	}
-	for index := range min(len(original.pages), len(trace.pages[0].Earlier)) { // The copies have been judged.
-		if copied := &trace.pages[0].Earlier[index]; copied.Header.Revision == original.pages[index].Header.Revision && copied.Header.Status == model.StatusCollecting {
-			original.pages[index].Header.Status = model.StatusCollecting
+	for index := range min(len(original.Pages), len(trace.Pages[0].Earlier)) { // The copies have been judged.
+		if copied := &trace.Pages[0].Earlier[index]; copied.Header.Revision == original.Pages[index].Header.Revision && copied.Header.Status == model.StatusCollecting {
+			original.Pages[index].Header.Status = model.StatusCollecting
 		}
 	}
-	original.pages = original.pages[:original.countFinishedPages(state.ExportPosition)]
-	exported, err := original.listStoredRevisions()
+	original.Pages = original.Pages[:original.CountFinishedPages(state.ExportPosition)]
+	exported, err := original.ListStoredRevisions()
 	exported, _ = history.RemoveLastPartMark(exported) // The mark concerns later revisions, so the export of these lacked no span.
-	if err != nil || history.HasStorageLoss(exported...) || !history.HasPrefix(trace.pages[0].Earlier, exported) {
+	if err != nil || history.HasStorageLoss(exported...) || !history.HasPrefix(trace.Pages[0].Earlier, exported) {
 		return 0, nil, err
 	}
-	return len(exported), original.findExportedPart(state.ExportPosition), nil
+	return len(exported), original.FindExportedPart(state.ExportPosition), nil
 }

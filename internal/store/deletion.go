@@ -3,20 +3,16 @@ package store
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
-const (
-	// maxTombstoneCount bounds the catalog, and so the deletions of one shard per tombstoneLifetime.
-	maxTombstoneCount = 1_000_000
-	// discardedRevision is the number of a revision that no reader accepts, because it has no predecessor.
-	discardedRevision = math.MaxUint32
-)
+// maxTombstoneCount bounds the catalog, and so the deletions of one shard per tombstoneLifetime.
+const maxTombstoneCount = 1_000_000
 
 // Delete hides the traces from every later read and export, and discards their later revisions. Purge removes their
 // bytes. It fails unless this node leads.
@@ -107,7 +103,7 @@ func (s *Shard) discardDeletedTraces(builder *segment.Builder) {
 	for index := 0; index < builder.Count() && len(state.Tombstones) > 0; index++ {
 		if builder.GetRevision(index, &revision); state.IsDeleted(revision.Header.TraceID) {
 			builder.Replace(index, &model.Revision{Header: model.TraceHeader{
-				TraceID: revision.Header.TraceID, Revision: discardedRevision, Status: model.StatusCollecting,
+				TraceID: revision.Header.TraceID, Revision: pagereader.DiscardedRevision, Status: model.StatusCollecting,
 				AcceptedAtUnixMicro: revision.Header.AcceptedAtUnixMicro,
 			}}, nil)
 		}

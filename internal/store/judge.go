@@ -10,6 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/revision/status"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
@@ -84,11 +85,11 @@ func (s *Shard) judgeTraces(ctx context.Context, endPosition int64, traces [][]m
 
 // judgeHistories makes every revision of traces final, with the status that it had under the coverage log before version. It returns
 // for each trace whether its last page has a status or is superseded. getEndPosition returns a position that follows that page.
-func (s *Shard) judgeHistories(ctx context.Context, traces []tracePages, version time.Duration, getEndPosition func(rank int) int64) (isDecided []bool, err error) {
+func (s *Shard) judgeHistories(ctx context.Context, traces []pagereader.Trace, version time.Duration, getEndPosition func(rank int) int64) (isDecided []bool, err error) {
 	ids := make([]model.TraceID, len(traces))
 	for rank := range traces {
-		if len(traces[rank].pages) > 0 {
-			ids[rank] = traces[rank].pages[0].Header.TraceID
+		if len(traces[rank].Pages) > 0 {
+			ids[rank] = traces[rank].Pages[0].Header.TraceID
 		}
 	}
 	current, err := s.readCurrent(ctx, ids, getEndPosition)
@@ -97,16 +98,16 @@ func (s *Shard) judgeHistories(ctx context.Context, traces []tracePages, version
 	}
 	isDecided = make([]bool, len(traces))
 	for rank := range traces {
-		isDecided[rank] = traces[rank].judgeRevisions(&current[rank], version)
+		isDecided[rank] = judgeRevisions(&traces[rank], &current[rank], version)
 	}
 	return isDecided, nil
 }
 
 // judgeRevisions ignores the errors of damaged manifests, which the readers of the trace report.
-func (t *tracePages) judgeRevisions(current *currentTrace, version time.Duration) (isDecided bool) {
+func judgeRevisions(t *pagereader.Trace, current *currentTrace, version time.Duration) (isDecided bool) {
 	var revisions []*model.Revision
-	for index := range t.pages {
-		page := &t.pages[index]
+	for index := range t.Pages {
+		page := &t.Pages[index]
 		for rank := range page.Earlier {
 			revisions = append(revisions, &page.Earlier[rank])
 		}
@@ -131,9 +132,9 @@ func (s *Shard) LookupSettled(ctx context.Context, id model.TraceID) ([]model.Re
 	current := currentTrace{state: s.node.coordinator.GetTraceState(s.number, id)}
 	revisions, err := s.LookupLazily(ctx, id)
 	if last := len(revisions) - 1; last >= 0 {
-		trace := tracePages{pages: []segment.Page{{Earlier: revisions[:last], Revision: revisions[last]}}}
-		trace.judgeRevisions(&current, manifest.MaxTime)
-		revisions[last] = trace.pages[0].Revision
+		trace := pagereader.Trace{Pages: []segment.Page{{Earlier: revisions[:last], Revision: revisions[last]}}}
+		judgeRevisions(&trace, &current, manifest.MaxTime)
+		revisions[last] = trace.Pages[0].Revision
 	}
 	return revisions, err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
@@ -60,9 +61,9 @@ func TestHeaderOfLargePageIsReadInBoundedMemory(t *testing.T) {
 	require.NoError(t, err)
 	packs := &measuringPackReader{PackReader: shard.backend.NewReader()}
 	defer packs.Close()
-	trace, err := (&traceReader{packs: packs, state: shard.getCatalog()}).readTrace(t.Context(), id, locations[0])
+	trace, err := (&pagereader.Reader{Packs: packs, State: shard.getCatalog()}).ReadTrace(t.Context(), id, locations[0])
 	require.NoError(t, err)
 	revisions[0].Data = nil
-	require.Equal(t, revisions[0], trace.pages[0].Revision)
+	require.Equal(t, revisions[0], trace.Pages[0].Revision)
 	require.LessOrEqual(t, packs.maxReadBytes, segment.StreamBufferBytes)
 }

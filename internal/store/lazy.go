@@ -11,6 +11,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
@@ -29,7 +30,7 @@ func (s *Shard) LookupLazily(ctx context.Context, id model.TraceID) (revisions [
 		}
 		traces, err := s.readFirstTraces(ctx, state, ids, locations)
 		if err == nil {
-			revisions, err = traces[0].listRevisions()
+			revisions, err = traces[0].ListRevisions()
 		}
 		return err
 	})
@@ -37,7 +38,7 @@ func (s *Shard) LookupLazily(ctx context.Context, id model.TraceID) (revisions [
 }
 
 // readFirstTraces reads a prefix of ids that fits in exportLookupBytes, or else the first trace lazily.
-func (s *Shard) readFirstTraces(ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location) ([]tracePages, error) {
+func (s *Shard) readFirstTraces(ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location) ([]pagereader.Trace, error) {
 	for count := len(ids); count > 0; count /= 2 {
 		traces, err := s.readTracesWithin(ctx, state, ids[:count], locations[:count], reserveUpTo(new(int64(exportLookupBytes))))
 		if !errors.Is(err, ErrLookupTooLarge) {
@@ -57,28 +58,28 @@ type pageLoader struct {
 	shard    *Shard
 	id       model.TraceID
 	location index.Location
-	loaded   tracePages // Empty, or the page at location.
+	loaded   pagereader.Trace // Empty, or the page at location.
 
 	readAhead readAheadBuffer
 }
 
 // attachToTrace sets the Data of a trace that was read without it. It reads each page once, which settles its losses.
-func (l *pageLoader) attachToTrace(ctx context.Context, trace *tracePages, locations []index.Location) error {
-	for pageIndex, position := range trace.positions {
+func (l *pageLoader) attachToTrace(ctx context.Context, trace *pagereader.Trace, locations []index.Location) error {
+	for pageIndex, position := range trace.Positions {
 		location := locations[slices.IndexFunc(locations, func(location index.Location) bool { return location.Position == position })]
 		// If that fails, a read of the whole page finds another copy, or settles the loss.
-		if trace.payloadLosses[pageIndex] == history.NoLoss && l.attachByRange(ctx, &trace.pages[pageIndex], location) {
+		if trace.PayloadLosses[pageIndex] == history.NoLoss && l.attachByRange(ctx, &trace.Pages[pageIndex], location) {
 			continue
 		}
 		loaded, err := l.loadRevisions(ctx, location)
 		if err != nil {
 			return err
 		}
-		delete(trace.payloadLosses, pageIndex)
-		for _, loss := range l.loaded.payloadLosses {
-			trace.addPayloadLoss(pageIndex, loss)
+		delete(trace.PayloadLosses, pageIndex)
+		for _, loss := range l.loaded.PayloadLosses {
+			trace.AddPayloadLoss(pageIndex, loss)
 		}
-		for revisionIndex, revision := range listPageRevisions(&trace.pages[pageIndex]) {
+		for revisionIndex, revision := range listPageRevisions(&trace.Pages[pageIndex]) {
 			for dataIndex, data := range loaded[revisionIndex].Data {
 				revision.Data = append(revision.Data, model.HostData{HostIndex: data.HostIndex, LoadBlocks: func() ([]byte, error) {
 					return l.loadBlocks(ctx, location, revisionIndex, dataIndex)
@@ -98,27 +99,27 @@ func (l *pageLoader) loadBlocks(ctx context.Context, location index.Location, re
 }
 
 func (l *pageLoader) loadRevisions(ctx context.Context, location index.Location) ([]*model.Revision, error) {
-	if len(l.loaded.pages) == 0 || l.location != location {
-		l.loaded, l.location = tracePages{}, location
+	if len(l.loaded.Pages) == 0 || l.location != location {
+		l.loaded, l.location = pagereader.Trace{}, location
 		if err := l.shard.readIndexed(ctx, func(state *catalog.Catalog) error { return l.readPage(ctx, state) }); err != nil {
 			return nil, err
 		}
 	}
-	return listPageRevisions(&l.loaded.pages[0]), nil
+	return listPageRevisions(&l.loaded.Pages[0]), nil
 }
 
 func (l *pageLoader) readPage(ctx context.Context, state *catalog.Catalog) error {
 	if l.location.Position < state.StartPosition {
 		return errPageRemoved
 	}
-	reader := traceReader{packs: l.shard.backend.NewReader(), state: state, withData: true}
-	defer reader.packs.Close()
-	page, found, err := reader.readPage(ctx, l.id, l.location)
+	reader := pagereader.Reader{Packs: l.shard.backend.NewReader(), State: state, WithData: true}
+	defer reader.Packs.Close()
+	page, found, err := reader.ReadPage(ctx, l.id, l.location)
 	if !found {
 		return cmp.Or(err, errPageRemoved)
 	}
-	traces := []tracePages{{pages: []segment.Page{page}}}
-	traces[0].dropLostPayloads(state, true)
+	traces := []pagereader.Trace{{Pages: []segment.Page{page}}}
+	traces[0].DropLostPayloads(state, true)
 	if err := l.shard.readPayloads(ctx, state, traces, &lookupBudget{}); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
@@ -59,7 +60,7 @@ func (l *pageLoader) attachByRange(ctx context.Context, page *segment.Page, loca
 	read := func(offset int64, buffer []byte, verify func([]byte) error) error {
 		return l.readRange(ctx, page, location, offset, buffer, verify)
 	}
-	readAt := packReaderAt(func(buffer []byte, offset int64) error { return read(offset, buffer, nil) })
+	readAt := pagereader.PackReaderAt(func(buffer []byte, offset int64) error { return read(offset, buffer, nil) })
 	rangesByRevision, err := page.LocateData(io.NewSectionReader(readAt, 0, length), length)
 	if err != nil {
 		return false

@@ -14,6 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
@@ -61,7 +62,7 @@ func (s *Shard) LookupWithin(ctx context.Context, ids []model.TraceID, reserve f
 	pages, _, err := s.readCurrentTraces(ctx, ids, reserve)
 	traces = make([][]model.Revision, len(ids))
 	for index := 0; index < len(pages) && err == nil; index++ {
-		traces[index], err = pages[index].listRevisions()
+		traces[index], err = pages[index].ListRevisions()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("look up %d traces in shard %s: %w", len(ids), s.label, err)
@@ -71,7 +72,7 @@ func (s *Shard) LookupWithin(ctx context.Context, ids []model.TraceID, reserve f
 
 func (s *Shard) readTracesWithin(
 	ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location, reserve func(int64) error,
-) (_ []tracePages, err error) {
+) (_ []pagereader.Trace, err error) {
 	budget := lookupBudget{reserve: reserve, isLimited: len(ids) > 1}
 	locations = slices.Clone(locations)
 	for rank, pages := range locations {
@@ -92,14 +93,14 @@ func (s *Shard) readTracesWithin(
 func reserveWithoutLimit(int64) error { return nil }
 
 // readCurrentTraces returns the pages of each trace, and the catalog that they belong to. See LookupWithin for reserve.
-func (s *Shard) readCurrentTraces(ctx context.Context, ids []model.TraceID, reserve func(int64) error) ([]tracePages, *catalog.Catalog, error) {
+func (s *Shard) readCurrentTraces(ctx context.Context, ids []model.TraceID, reserve func(int64) error) ([]pagereader.Trace, *catalog.Catalog, error) {
 	return s.readTracesFrom(ctx, ids, 0, reserve)
 }
 
 // readTracesFrom is readCurrentTraces without the pages below startPosition.
 func (s *Shard) readTracesFrom(
 	ctx context.Context, ids []model.TraceID, startPosition int64, reserve func(int64) error,
-) (traces []tracePages, state *catalog.Catalog, err error) {
+) (traces []pagereader.Trace, state *catalog.Catalog, err error) {
 	err = s.readIndexed(ctx, func(current *catalog.Catalog) error {
 		locations, err := s.index.FindPages(current, ids)
 		for rank := range locations {
@@ -140,14 +141,14 @@ func (b *lookupBudget) reserveAbove(threshold int64) error {
 	return b.reserve(addedBytes)
 }
 
-func (s *Shard) readPages(ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location, withData bool) ([]tracePages, error) {
-	traces := make([]tracePages, len(ids))
+func (s *Shard) readPages(ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location, withData bool) ([]pagereader.Trace, error) {
+	traces := make([]pagereader.Trace, len(ids))
 	stride := max(1, min(len(ids), s.backend.GetReadConcurrency()))
 	readShare := func(first int) (err error) {
-		reader := traceReader{packs: s.backend.NewReader(), state: state, withData: withData}
-		defer reader.packs.Close()
+		reader := pagereader.Reader{Packs: s.backend.NewReader(), State: state, WithData: withData}
+		defer reader.Packs.Close()
 		for index := first; index < len(ids) && err == nil; index += stride {
-			traces[index], err = reader.readTrace(ctx, ids[index], locations[index])
+			traces[index], err = reader.ReadTrace(ctx, ids[index], locations[index])
 		}
 		return err
 	}
@@ -162,13 +163,13 @@ func (s *Shard) readPages(ctx context.Context, state *catalog.Catalog, ids []mod
 }
 
 // readPayloads completes the pages of traces whose span data is in a blob.
-func (s *Shard) readPayloads(ctx context.Context, state *catalog.Catalog, traces []tracePages, budget *lookupBudget) error {
+func (s *Shard) readPayloads(ctx context.Context, state *catalog.Catalog, traces []pagereader.Trace, budget *lookupBudget) error {
 	var required []*segment.Page
 	type pageReference struct{ traceIndex, pageIndex int }
 	optional := make(map[*segment.Page]pageReference) // In blobs whose loss is accepted, but not determined yet.
 	for traceIndex := range traces {
-		for pageIndex := range traces[traceIndex].pages {
-			if page := &traces[traceIndex].pages[pageIndex]; page.HasPayload() {
+		for pageIndex := range traces[traceIndex].Pages {
+			if page := &traces[traceIndex].Pages[pageIndex]; page.HasPayload() {
 				budget.addFrame(page.Payload.Range.Length())
 				if blob, _ := state.FindBlob(page.Payload.Stripe.Blob); blob.IsLossAccepted {
 					optional[page] = pageReference{traceIndex, pageIndex}
@@ -186,7 +187,7 @@ func (s *Shard) readPayloads(ctx context.Context, state *catalog.Catalog, traces
 			if s.getCatalog().RewriteCount != state.RewriteCount {
 				return err // The repair may have replaced the files, so readIndexed repeats the read.
 			}
-			traces[reference.traceIndex].addPayloadLoss(reference.pageIndex, history.NewLoss(true, errors.Is(err, checksum.ErrCorrupt)))
+			traces[reference.traceIndex].AddPayloadLoss(reference.pageIndex, history.NewLoss(true, errors.Is(err, checksum.ErrCorrupt)))
 		}
 	}
 	if len(required) == 0 || ctx.Err() != nil {

@@ -13,6 +13,7 @@
 //	replicated, s3         the back ends for packs
 //	erasure, fragment      large span data
 //	index, indexer         a replica's index, and its upkeep
+//	pagereader             the pages and revisions of one trace
 //	clock, diskspace       the majority's time, and the disk's reserves
 //
 // Nothing is deleted unless the applied catalog rules out its use in every later state, so the store is safe while

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
@@ -90,7 +91,7 @@ func (s *Shard) findExpiredPages(ctx context.Context, state *catalog.Catalog, pa
 
 // findFirstLivePosition returns a position below which every page of the trace has expired.
 func (s *Shard) findFirstLivePosition(ctx context.Context, id model.TraceID) (int64, error) {
-	var traces []tracePages
+	var traces []pagereader.Trace
 	var state catalog.Catalog
 	err := s.readIndexed(ctx, func(current *catalog.Catalog) error {
 		state = *current
@@ -106,12 +107,12 @@ func (s *Shard) findFirstLivePosition(ctx context.Context, id model.TraceID) (in
 		return 0, errors.Join(err, ctx.Err())
 	case state.IsDeleted(id):
 		return 0, nil
-	case len(traces[0].pages) == 0:
+	case len(traces[0].Pages) == 0:
 		return state.EndPosition, nil
-	case len(traces[0].pages[0].Earlier) > 0:
+	case len(traces[0].Pages[0].Earlier) > 0:
 		return 0, nil
 	}
-	return traces[0].positions[0], nil
+	return traces[0].Positions[0], nil
 }
 
 // eraseExpiredStripes erases the start of the oldest blob, if the segments that refer to it have expired.

@@ -11,11 +11,12 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
-var _ concurrentPackReader = (*s3.Backend)(nil)
+var _ pagereader.ConcurrentPackReader = (*s3.Backend)(nil)
 
 // barrierPackReader blocks its reads until concurrency of them have started.
 type barrierPackReader struct {
@@ -59,16 +60,16 @@ func TestRemotePagesOfOneTraceAreReadConcurrently(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	for _, withData := range []bool{true, false} {
-		sequential := traceReader{packs: shard.backend.NewReader(), state: shard.getCatalog(), withData: withData}
-		defer sequential.packs.Close()
+		sequential := pagereader.Reader{Packs: shard.backend.NewReader(), State: shard.getCatalog(), WithData: withData}
+		defer sequential.Packs.Close()
 		concurrent := sequential
-		concurrent.packs = &barrierPackReader{PackReader: sequential.packs, concurrency: 8, released: make(chan struct{})}
-		expected, err := sequential.readTrace(ctx, id, locations[0])
+		concurrent.Packs = &barrierPackReader{PackReader: sequential.Packs, concurrency: 8, released: make(chan struct{})}
+		expected, err := sequential.ReadTrace(ctx, id, locations[0])
 		require.NoError(t, err)
-		actual, err := concurrent.readTrace(ctx, id, locations[0])
+		actual, err := concurrent.ReadTrace(ctx, id, locations[0])
 		require.NoError(t, err)
-		require.Len(t, actual.pages, revisionCount)
+		require.Len(t, actual.Pages, revisionCount)
 		require.Equal(t, expected, actual)
-		require.Equal(t, sequential.decodedBytes, concurrent.decodedBytes)
+		require.Equal(t, sequential.DecodedBytes, concurrent.DecodedBytes)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
@@ -16,13 +17,13 @@ import (
 // The backup gets a placeholder instead: the revision that a read builds, as an ordinary first revision.
 
 // listPlaceholders returns one for each trace that has no page left, and had one in a lost segment within extent.
-func (s *Shard) listPlaceholders(ctx context.Context, reader *traceReader, pack catalog.Pack, extent catalog.Extent) (placeholders []tracePages, err error) {
+func (s *Shard) listPlaceholders(ctx context.Context, reader *pagereader.Reader, pack catalog.Pack, extent catalog.Extent) (placeholders []pagereader.Trace, err error) {
 	var ids []model.TraceID
 	for _, loss := range pack.Losses {
 		if loss.Extent.Start < extent.Start || loss.Extent.Start >= extent.End {
 			continue
 		}
-		indexed, err := s.listIndexedTraces(reader.state, pack, loss.Extent)
+		indexed, err := s.listIndexedTraces(reader.State, pack, loss.Extent)
 		if err != nil {
 			return nil, err
 		}
@@ -32,13 +33,13 @@ func (s *Shard) listPlaceholders(ctx context.Context, reader *traceReader, pack 
 		return nil, nil
 	}
 	ids = sortDistinctIDs(ids)
-	locations, err := s.index.FindPages(reader.state, ids)
+	locations, err := s.index.FindPages(reader.State, ids)
 	for rank := 0; rank < len(locations) && err == nil; rank++ {
-		var trace tracePages
-		if trace, err = reader.readTrace(ctx, ids[rank], locations[rank]); trace.lostRevision != nil {
-			page := segment.Page{Revision: *trace.lostRevision}
+		var trace pagereader.Trace
+		if trace, err = reader.ReadTrace(ctx, ids[rank], locations[rank]); trace.LostRevision != nil {
+			page := segment.Page{Revision: *trace.LostRevision}
 			page.Header.Revision = 1
-			placeholders = append(placeholders, tracePages{pages: []segment.Page{page}})
+			placeholders = append(placeholders, pagereader.Trace{Pages: []segment.Page{page}})
 		}
 	}
 	return placeholders, cmp.Or(err, ctx.Err()) // In a lost extent, a canceled read looks like an absent page.

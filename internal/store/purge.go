@@ -14,6 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
@@ -208,10 +209,10 @@ func (s *Shard) eraseStripesOfLostSegments(ctx context.Context) (failures error)
 
 // erasePages erases the payloads before the pages, which alone say where they are.
 func (s *Shard) erasePages(ctx context.Context, id catalog.PackID, pages []deletedPage) error {
-	reader := traceReader{packs: s.backend.NewReader(), state: s.getCatalog()}
-	defer reader.packs.Close()
-	pack, found := reader.state.FindPack(id)
-	if !found || !reader.state.IsFinal(id) || ctx.Err() != nil {
+	reader := pagereader.Reader{Packs: s.backend.NewReader(), State: s.getCatalog()}
+	defer reader.Packs.Close()
+	pack, found := reader.State.FindPack(id)
+	if !found || !reader.State.IsFinal(id) || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	var extents []catalog.Extent
@@ -221,7 +222,7 @@ func (s *Shard) erasePages(ctx context.Context, id catalog.PackID, pages []delet
 	var hasCorruptPage bool
 	bucket, isS3 := s.backend.(*s3.Backend)
 	for _, deleted := range pages {
-		page, isOwnPage, err := reader.readPage(ctx, deleted.traceID, deleted.location)
+		page, isOwnPage, err := reader.ReadPage(ctx, deleted.traceID, deleted.location)
 		// A purge that a forced recovery has undone may have erased the page. A page in a bucket refers to no blob.
 		if isS3 && errors.Is(err, checksum.ErrCorrupt) {
 			page, isOwnPage, err, hasCorruptPage = segment.Page{}, true, nil, true
@@ -249,7 +250,7 @@ func (s *Shard) erasePages(ctx context.Context, id catalog.PackID, pages []delet
 		enclosing, _ := erased.Find(page.Start)
 		bodyOffsets = append(bodyOffsets, enclosing.Start)
 	}
-	erasure.Segments = s.findEmptySegments(ctx, reader.packs, id, bodyOffsets, erased)
+	erasure.Segments = s.findEmptySegments(ctx, reader.Packs, id, bodyOffsets, erased)
 	if hasCorruptPage {
 		removed, err := s.findRemovedSegments(ctx, bucket, pack, erased)
 		if err != nil {

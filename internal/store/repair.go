@@ -10,6 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
@@ -33,25 +34,25 @@ func (m *historyMerger) startSegment() {
 }
 
 // appendRevisions adds the successors of a trace's revisions, and makes its retention count from now.
-func (m *historyMerger) appendRevisions(ctx context.Context, trace *tracePages, added []model.Revision) {
+func (m *historyMerger) appendRevisions(ctx context.Context, trace *pagereader.Trace, added []model.Revision) {
 	firstIndex := m.builder.Count()
 	for index := range added {
 		m.builder.Add(&added[index])
 	}
-	pack, _ := m.state.FindPackAt(trace.firstPosition)
+	pack, _ := m.state.FindPackAt(trace.FirstPosition)
 	cutoff := m.shard.clock.GetTime().Add(-m.shard.node.config.getExpiryMargin()).UnixMicro()
 	switch {
-	case len(added) == 0 || len(trace.pages) == 0 || pack.WrittenAtUnixMicro >= cutoff:
-	case m.shard.copyEarlierRevisions(ctx, &m.builder, firstIndex, &added[0], trace.getReplacingPosition(), &m.carryBudget):
+	case len(added) == 0 || len(trace.Pages) == 0 || pack.WrittenAtUnixMicro >= cutoff:
+	case m.shard.copyEarlierRevisions(ctx, &m.builder, firstIndex, &added[0], trace.GetReplacingPosition(), &m.carryBudget):
 	case m.retainedPack.Length == 0 || pack.Position < m.retainedPack.Position:
 		m.retainedPack = pack
 	}
 }
 
 // mergeTrace adds the pages that give a trace the union of its revisions and imported. trace has no span data.
-func (m *historyMerger) mergeTrace(ctx context.Context, trace *tracePages, imported []model.Revision, isPending bool) error {
+func (m *historyMerger) mergeTrace(ctx context.Context, trace *pagereader.Trace, imported []model.Revision, isPending bool) error {
 	id := imported[0].Header.TraceID
-	stored, err := trace.listStoredRevisions()
+	stored, err := trace.ListStoredRevisions()
 	if err != nil {
 		return err
 	}
@@ -65,7 +66,7 @@ func (m *historyMerger) mergeTrace(ctx context.Context, trace *tracePages, impor
 	switch {
 	case len(stored) == 0 && imported[0].Header.Revision > 1 && !hasImportedLoss: // It had expired in the source.
 		return nil
-	case hasOnlyPlaceholders(imported) && (trace.lostRevision != nil || hasOnlyPlaceholders(stored) || isOwnBackup && len(stored) > 0):
+	case hasOnlyPlaceholders(imported) && (trace.LostRevision != nil || hasOnlyPlaceholders(stored) || isOwnBackup && len(stored) > 0):
 		return nil // This cluster records the loss, or has repaired it.
 	case !hasStoredLoss && (isOwnBackup || !hasImportedLoss) && history.ContainsAll(stored, imported):
 		return nil
@@ -92,11 +93,11 @@ func (m *historyMerger) mergeTrace(ctx context.Context, trace *tracePages, impor
 		m.result.DamagedIDs = append(m.result.DamagedIDs, id)
 		return nil
 	}
-	return m.replaceTrace(ctx, marked, trace.getReplacingPosition())
+	return m.replaceTrace(ctx, marked, trace.GetReplacingPosition())
 }
 
-func (m *historyMerger) countTrace(previous *tracePages) {
-	if len(previous.pages) == 0 {
+func (m *historyMerger) countTrace(previous *pagereader.Trace) {
+	if len(previous.Pages) == 0 {
 		m.result.AddedCount++
 	} else {
 		m.result.RepairedCount++
@@ -116,7 +117,7 @@ func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revis
 		return err
 	}
 	// The merged history may end with a revision of the backup, to which this shard's coverage log does not apply.
-	isDecided, err := m.shard.judgeHistories(ctx, []tracePages{*trace}, manifest.MaxTime, func(int) int64 { return state.EndPosition })
+	isDecided, err := m.shard.judgeHistories(ctx, []pagereader.Trace{*trace}, manifest.MaxTime, func(int) int64 { return state.EndPosition })
 	if err != nil {
 		return err
 	}
@@ -124,7 +125,7 @@ func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revis
 		m.result.DamagedIDs = append(m.result.DamagedIDs, id)
 		return nil
 	}
-	stored, err := trace.listStoredRevisions()
+	stored, err := trace.ListStoredRevisions()
 	if err == nil { // A stored revision without span data must remain repairable.
 		stored, err = history.ConvertReleasedLosses(stored, false)
 	}

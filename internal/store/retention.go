@@ -8,6 +8,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
@@ -131,11 +132,11 @@ func (s *Shard) limitExpiryForExport(startPosition int64) int64 {
 // exported page replaces, and those of an expired history.
 func (s *Shard) findExportPosition(ctx context.Context, state *catalog.Catalog, id model.TraceID, pages []index.Location) int64 {
 	exportedCount := sort.Search(len(pages), func(index int) bool { return pages[index].Position >= state.ExportPosition })
-	reader := traceReader{packs: s.backend.NewReader(), state: state}
-	defer reader.packs.Close()
+	reader := pagereader.Reader{Packs: s.backend.NewReader(), State: state}
+	defer reader.Packs.Close()
 	position := pages[0].Position
-	if trace, err := reader.readTrace(ctx, id, pages[:exportedCount]); err == nil && len(trace.pages) > 0 {
-		position = trace.firstPosition
+	if trace, err := reader.ReadTrace(ctx, id, pages[:exportedCount]); err == nil && len(trace.Pages) > 0 {
+		position = trace.FirstPosition
 	} else if err == nil && exportedCount < len(pages) {
 		position = pages[exportedCount].Position
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
@@ -148,7 +149,7 @@ func (s *Shard) addStoredPredecessors(pages []segment.Page) ([]segment.Page, err
 	linked := make([]segment.Page, len(ids))
 	for rank, id := range ids {
 		revisions := histories[id]
-		stored, err := traces[rank].listStoredRevisions()
+		stored, err := traces[rank].ListStoredRevisions()
 		index := slices.IndexFunc(stored, func(revision model.Revision) bool {
 			first := &revisions[0].Header
 			return revision.Header.AcceptedAtUnixMicro == first.AcceptedAtUnixMicro && revision.Header.Revision+1 == first.Revision
@@ -179,7 +180,7 @@ func (s *Shard) prepareSalvagedPages(pages []segment.Page) (prepared []segment.P
 		}
 	}
 	ids, histories := groupRevisions(slices.DeleteFunc(pages, func(page segment.Page) bool {
-		return page.Header.Revision == discardedRevision || s.salvager.deletedIDs[page.Header.TraceID]
+		return page.Header.Revision == pagereader.DiscardedRevision || s.salvager.deletedIDs[page.Header.TraceID]
 	}))
 	for _, id := range ids {
 		revisions := histories[id]

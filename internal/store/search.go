@@ -13,6 +13,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/coverage"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
@@ -72,8 +73,8 @@ func (s *Shard) runSearch(
 		search.maxAcceptedAt = min(search.maxAcceptedAt, query.After.AcceptedAtUnixMicro)
 	}
 	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
-		search.results, search.found, search.hasLoss, search.reader = nil, nil, state.HasLoss(), traceReader{packs: s.backend.NewReader(), state: state}
-		defer search.reader.packs.Close()
+		search.results, search.found, search.hasLoss, search.reader = nil, nil, state.HasLoss(), pagereader.Reader{Packs: s.backend.NewReader(), State: state}
+		defer search.reader.Packs.Close()
 		if search.endPosition = state.EndPosition; len(query.EndPositions) > 0 {
 			search.endPosition = query.EndPositions[s.number%len(query.EndPositions)]
 		}
@@ -99,7 +100,7 @@ type searcher struct {
 	hasLoss                      bool            // See catalog.Catalog.HasLoss.
 	uncertain                    coverage.Ranges // See listUncertainRanges.
 	found                        []foundTrace    // Those that have not been judged yet.
-	reader                       traceReader
+	reader                       pagereader.Reader
 	selectTerms                  func(model.Terms) model.Terms
 	endPosition                  int64               // See model.Query.EndPositions.
 	results                      []model.TraceHeader // The best so far, sorted.
@@ -150,7 +151,7 @@ func (s *searcher) searchPack(ctx context.Context, pack catalog.Pack) error {
 	for maxCount := 2 * s.query.Limit; ; maxCount *= 4 {
 		var candidates []candidate
 		err := s.limits.RunTask(ctx, func() error {
-			return s.shard.index.ReadTable(s.reader.state, pack, func(reader *table.Reader) (err error) {
+			return s.shard.index.ReadTable(s.reader.State, pack, func(reader *table.Reader) (err error) {
 				candidates, err = s.selectCandidates(reader, pack, after, maxCount)
 				return err
 			})
@@ -215,7 +216,7 @@ func (s *searcher) addCandidates(ctx context.Context, candidates []candidate) er
 	for index, match := range candidates {
 		ids[index] = match.cursor.TraceID
 	}
-	pages, err := s.shard.index.FindPages(s.reader.state, ids)
+	pages, err := s.shard.index.FindPages(s.reader.State, ids)
 	if err != nil {
 		return err
 	}
@@ -239,7 +240,7 @@ func (s *searcher) addCandidates(ctx context.Context, candidates []candidate) er
 func (s *searcher) runReadTask(ctx context.Context, pages [][]index.Location, read func() error) error {
 	var largestBytes int64
 	for _, locations := range pages {
-		largestBytes = max(largestBytes, countWorkingBytes(locations))
+		largestBytes = max(largestBytes, pagereader.CountWorkingBytes(locations))
 	}
 	if largestBytes > maxUnreservedBytes {
 		release, err := s.limits.Reserve(ctx, largestBytes)
@@ -247,7 +248,7 @@ func (s *searcher) runReadTask(ctx context.Context, pages [][]index.Location, re
 			return err
 		}
 		defer func() {
-			s.reader.buffer = nil
+			s.reader.Buffer = nil
 			release()
 		}()
 	}
@@ -269,7 +270,7 @@ func (s *searcher) isLost(location index.Location) bool {
 	if !s.hasLoss {
 		return false
 	}
-	pack, _ := s.reader.state.FindPackAt(location.Position)
+	pack, _ := s.reader.State.FindPackAt(location.Position)
 	_, isLost := pack.GetLostExtents().Find(location.Position - pack.Position)
 	return isLost
 }
@@ -283,9 +284,9 @@ func (s *searcher) matchesEarlierHeads() bool {
 
 // addCandidate adds a trace if match has the sort key of its last readable page with the terms of the query.
 func (s *searcher) addCandidate(ctx context.Context, match candidate, locations []index.Location) error {
-	trace, err := s.reader.readTrace(ctx, match.cursor.TraceID, locations)
-	if trace.lostRevision != nil && err == nil {
-		s.addLostTrace(match, trace.lostRevision.Header)
+	trace, err := s.reader.ReadTrace(ctx, match.cursor.TraceID, locations)
+	if trace.LostRevision != nil && err == nil {
+		s.addLostTrace(match, trace.LostRevision.Header)
 		return nil
 	}
 	if row := s.findLastRow(&trace); row != nil && s.query.GetCursor(row) == match.cursor {
@@ -295,9 +296,9 @@ func (s *searcher) addCandidate(ctx context.Context, match candidate, locations 
 }
 
 // findLastRow returns the header of the last page of trace that has the terms of the query, or nil.
-func (s *searcher) findLastRow(trace *tracePages) *model.TraceHeader {
-	for index := len(trace.pages) - 1; index >= 0; index-- {
-		if row := &trace.pages[index].Header; row.Terms.ContainsAll(s.query.Terms) {
+func (s *searcher) findLastRow(trace *pagereader.Trace) *model.TraceHeader {
+	for index := len(trace.Pages) - 1; index >= 0; index-- {
+		if row := &trace.Pages[index].Header; row.Terms.ContainsAll(s.query.Terms) {
 			return row
 		}
 	}
@@ -311,9 +312,9 @@ type foundTrace struct {
 }
 
 // addTrace adds trace to s.found.
-func (s *searcher) addTrace(trace *tracePages, row *model.TraceHeader) error {
+func (s *searcher) addTrace(trace *pagereader.Trace, row *model.TraceHeader) error {
 	found := foundTrace{row: *row}
-	revisions, err := trace.listRevisions()
+	revisions, err := trace.ListRevisions()
 	if err != nil {
 		return err
 	}
@@ -332,7 +333,7 @@ func (s *searcher) addFoundTraces(ctx context.Context) error {
 		traces[rank] = found[rank].revisions
 	}
 	s.found = nil
-	if err := s.shard.judgeTraces(ctx, min(s.endPosition, s.reader.state.EndPosition), traces); err != nil {
+	if err := s.shard.judgeTraces(ctx, min(s.endPosition, s.reader.State.EndPosition), traces); err != nil {
 		return err
 	}
 	for rank, revisions := range traces {

@@ -10,6 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/store/table"
@@ -88,14 +89,14 @@ func (s *Shard) ReadPages(ctx context.Context, pack catalog.Pack, rows []table.R
 			locations[rank] = locateRow(pack, row)
 		}
 		packs.prefetch(ctx, state, locations)
-		traces, err := s.readFirstPages(ctx, &traceReader{packs: packs, state: state, withData: true}, pack, rows)
+		traces, err := s.readFirstPages(ctx, &pagereader.Reader{Packs: packs, State: state, WithData: true}, pack, rows)
 		if err != nil {
 			return err
 		}
 		pages = make([]SearchPage, len(traces))
 		for rank, trace := range traces {
-			for _, page := range trace.pages {
-				pages[rank] = SearchPage{Revisions: append(page.Earlier, page.Revision), HasLostData: len(trace.payloadLosses) > 0}
+			for _, page := range trace.Pages {
+				pages[rank] = SearchPage{Revisions: append(page.Earlier, page.Revision), HasLostData: len(trace.PayloadLosses) > 0}
 			}
 		}
 		return s.setPredecessors(ctx, packs, state, pack, rows[:len(pages)], pages)
@@ -111,23 +112,23 @@ func locateRow(pack catalog.Pack, row table.Row) index.Location {
 }
 
 // readFirstPages returns each page of a prefix of rows as a trace of its own, which is empty if the page is absent.
-func (s *Shard) readFirstPages(ctx context.Context, reader *traceReader, pack catalog.Pack, rows []table.Row) (traces []tracePages, err error) {
+func (s *Shard) readFirstPages(ctx context.Context, reader *pagereader.Reader, pack catalog.Pack, rows []table.Row) (traces []pagereader.Trace, err error) {
 	var budget lookupBudget
 	for _, row := range rows {
 		budget.addFrame(int64(row.PageLength))
-		reader.withData = budget.totalBytes <= SearchReadBytes
-		if !reader.withData && len(traces) > 0 {
+		reader.WithData = budget.totalBytes <= SearchReadBytes
+		if !reader.WithData && len(traces) > 0 {
 			break
 		}
 		location := locateRow(pack, row)
-		page, found, err := reader.readPage(ctx, row.TraceID, location)
+		page, found, err := reader.ReadPage(ctx, row.TraceID, location)
 		if err != nil {
 			return nil, err
 		}
-		var trace tracePages
-		if found && page.Header.Revision != discardedRevision {
-			trace = tracePages{pages: []segment.Page{page}, positions: []int64{location.Position}}
-			trace.dropLostPayloads(reader.state, true)
+		var trace pagereader.Trace
+		if found && page.Header.Revision != pagereader.DiscardedRevision {
+			trace = pagereader.Trace{Pages: []segment.Page{page}, Positions: []int64{location.Position}}
+			trace.DropLostPayloads(reader.State, true)
 			budget.addFrame(page.Payload.Range.Length())
 		}
 		if budget.totalBytes > SearchReadBytes && len(traces) > 0 {
@@ -136,11 +137,11 @@ func (s *Shard) readFirstPages(ctx context.Context, reader *traceReader, pack ca
 		if budget.totalBytes > SearchReadBytes {
 			loader := &pageLoader{shard: s, id: row.TraceID}
 			err = loader.attachToTrace(ctx, &trace, []index.Location{location})
-			return []tracePages{trace}, err
+			return []pagereader.Trace{trace}, err
 		}
 		traces = append(traces, trace)
 	}
-	return traces, s.readPayloads(ctx, reader.state, traces, &lookupBudget{})
+	return traces, s.readPayloads(ctx, reader.State, traces, &lookupBudget{})
 }
 
 // setPredecessors sets SearchPage.Predecessor. pages is parallel to rows.
@@ -164,9 +165,9 @@ func (s *Shard) setPredecessors(
 		}
 	}
 	packs.prefetch(ctx, state, predecessors)
-	reader := traceReader{packs: packs, state: state} // That of the pages would overwrite the buffer that the last one aliases.
+	reader := pagereader.Reader{Packs: packs, State: state} // That of the pages would overwrite the buffer that the last one aliases.
 	for index, rank := range ranks {
-		page, found, err := reader.readPage(ctx, ids[rank], predecessors[index])
+		page, found, err := reader.ReadPage(ctx, ids[rank], predecessors[index])
 		if err != nil {
 			return err
 		}
@@ -196,7 +197,7 @@ func (s *Shard) ReadSearchedTraces(ctx context.Context, ids []model.TraceID, end
 		for rank := range locations {
 			locations[rank] = skipLocationsFrom(locations[rank], endPosition)
 		}
-		var traces []tracePages
+		var traces []pagereader.Trace
 		if withData {
 			traces, err = s.readFirstTraces(ctx, state, ids, locations)
 		} else {
@@ -205,7 +206,7 @@ func (s *Shard) ReadSearchedTraces(ctx context.Context, ids []model.TraceID, end
 		}
 		revisions = make([][]model.Revision, len(traces))
 		for rank := 0; rank < len(traces) && err == nil; rank++ {
-			revisions[rank], err = traces[rank].listSearchedRevisions()
+			revisions[rank], err = traces[rank].ListSearchedRevisions()
 		}
 		return err
 	})
@@ -247,12 +248,4 @@ func countFittingTraces(traces [][]index.Location) int {
 		}
 	}
 	return len(traces)
-}
-
-func (t *tracePages) listSearchedRevisions() ([]model.Revision, error) {
-	revisions, err := t.listRevisions()
-	if err == nil && len(t.pages) > 0 {
-		revisions[len(revisions)-1].Header.AcceptedAtUnixMicro = t.pages[len(t.pages)-1].Header.AcceptedAtUnixMicro
-	}
-	return revisions, err
 }

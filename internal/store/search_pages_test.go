@@ -10,6 +10,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 )
 
 func TestSearchedTracesHaveTheSortKeyOfTheirSnapshotAndTheCurrentStatus(t *testing.T) {
@@ -88,7 +89,7 @@ func TestRemotePagesOfASegmentShareOneOfSeveralConcurrentRequests(t *testing.T) 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	packs.prefetch(ctx, state, locations)
-	traces, err := shard.readFirstPages(ctx, &traceReader{packs: packs, state: state, withData: true}, state.Open, rows)
+	traces, err := shard.readFirstPages(ctx, &pagereader.Reader{Packs: packs, State: state, WithData: true}, state.Open, rows)
 	require.NoError(t, err)
 	require.Len(t, traces, 10*segmentCount)
 	require.EqualValues(t, segmentCount, remote.readCount.Load())

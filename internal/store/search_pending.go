@@ -60,7 +60,7 @@ func (s *searcher) selectFinished(histories []model.PendingHistory) (ids []model
 	for rank := range histories {
 		pendingIDs[rank] = histories[rank].TraceID
 	}
-	pendingPages, err := s.shard.index.FindPages(s.reader.state, pendingIDs)
+	pendingPages, err := s.shard.index.FindPages(s.reader.State, pendingIDs)
 	for rank, locations := range pendingPages {
 		if locations = slices.DeleteFunc(locations, s.isBeyondEnd); len(locations) > 0 && locations[0].Position < histories[rank].FinishedBefore && s.mayHaveStatus(pendingIDs[rank]) {
 			ids, pages = append(ids, pendingIDs[rank]), append(pages, locations)
@@ -79,7 +79,7 @@ func (s *searcher) mayHaveStatus(id model.TraceID) bool {
 func (s *searcher) addPendingTraces(ctx context.Context, ids []model.TraceID, pages [][]index.Location) error {
 	return s.runReadTask(ctx, pages, func() error {
 		for rank, id := range ids {
-			trace, err := s.reader.readTrace(ctx, id, pages[rank])
+			trace, err := s.reader.ReadTrace(ctx, id, pages[rank])
 			if row := s.findLastRow(&trace); row != nil && s.isInRange(row) {
 				err = s.addTrace(&trace, row)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/coverage"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
@@ -113,7 +114,7 @@ func TestSearchReadsOnlyThePendingTracesThatMayHaveTheStatus(t *testing.T) {
 	cluster.setPendingTrigger(newTrigger, model.Trigger{Name: "again"})
 	histories := []model.PendingHistory{{TraceID: firstRound}, {TraceID: lateSpan, FinishedBefore: shard.GetEndPosition()}, {TraceID: newTrigger, FinishedBefore: shard.GetEndPosition()}}
 	for status, expected := range map[model.Status][]model.TraceID{model.StatusCollecting: {newTrigger}, model.StatusIncomplete: nil} {
-		search := searcher{shard: shard, query: &model.Query{Status: status}, reader: traceReader{state: shard.getCatalog()}, endPosition: shard.GetEndPosition()}
+		search := searcher{shard: shard, query: &model.Query{Status: status}, reader: pagereader.Reader{State: shard.getCatalog()}, endPosition: shard.GetEndPosition()}
 		testutil.WaitUntil(t, "the index has the traces", func() bool {
 			actual, _, err := search.selectFinished(histories)
 			return err == nil && slices.Equal(expected, actual)

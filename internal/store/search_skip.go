@@ -60,13 +60,13 @@ func (c *summaryCache) addSummary(state *catalog.Catalog, pack catalog.Pack, sum
 
 // summarizeTable keeps the summary of a table whose filter column the search needs anyway.
 func (s *searcher) summarizeTable(reader *table.Reader, pack catalog.Pack) error {
-	isOpen := pack.Position == s.reader.state.Open.Position && s.reader.state.Open.Length > 0
+	isOpen := pack.Position == s.reader.State.Open.Position && s.reader.State.Open.Length > 0
 	if isOpen || s.hasLoss || !table.ReadsFilters(s.query) || s.shard.summaries.getSummary(pack) != nil {
 		return nil
 	}
 	summary, err := reader.Summarize()
 	if err == nil {
-		s.shard.summaries.addSummary(s.reader.state, pack, &summary)
+		s.shard.summaries.addSummary(s.reader.State, pack, &summary)
 	}
 	return err
 }

@@ -204,21 +204,12 @@ func (s *Shard) selectSplitTraces(ctx context.Context, state *catalog.Catalog, i
 		end := min(start+stride, len(ids))
 		traces, readErr := s.readPages(ctx, state, ids[start:end], locations[start:end], false)
 		for rank := range traces {
-			if isSplit, err := traces[rank].isSplit(); isSplit || err != nil || readErr != nil {
+			if isSplit, err := traces[rank].IsSplit(); isSplit || err != nil || readErr != nil {
 				selected = append(selected, ids[start+rank])
 			}
 		}
 	}
 	return selected
-}
-
-// isSplit reports whether a later page starts the trace again, or the last page describes only a part of it.
-func (t *tracePages) isSplit() (bool, error) {
-	if len(t.pages) > 1 && slices.ContainsFunc(t.pages[1:], func(page segment.Page) bool { return page.Header.Revision == 1 }) {
-		return true, nil
-	}
-	revisions, err := t.listStoredRevisions()
-	return history.HasSeveralHeads(revisions), err
 }
 
 // mergeIfSplit commits a page with all revisions of a split trace, and a last one that combines them.
@@ -230,7 +221,7 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 	if err != nil {
 		return err
 	}
-	if isSplit, err := traces[0].isSplit(); !isSplit || err != nil {
+	if isSplit, err := traces[0].IsSplit(); !isSplit || err != nil {
 		return err
 	}
 	if s.capacity.disk.IsLow() {
@@ -248,16 +239,16 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 	}
 	var budget carryBudget
 	defer budget.releasePermit()
-	trace, state, err := s.readForCopy(ctx, id, traces[0].getReplacingPosition(), &budget)
+	trace, state, err := s.readForCopy(ctx, id, traces[0].GetReplacingPosition(), &budget)
 	switch {
 	case errors.Is(err, ErrLookupTooLarge):
 		return s.appendMergedHead(ctx, term, id)
 	case err != nil:
 		return err
-	case trace.awaitsRepair(state):
+	case trace.AwaitsRepair(state):
 		return errors.New("a blob with its spans is being repaired")
 	}
-	stored, err := trace.listStoredRevisions()
+	stored, err := trace.ListStoredRevisions()
 	if err != nil || len(stored) == 0 {
 		return err
 	}
@@ -273,10 +264,10 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 // appendMergedHead is mergeIfSplit for a trace that is too large to copy. It commits only the last revision, and retains the first pack.
 func (s *Shard) appendMergedHead(ctx context.Context, term uint64, id model.TraceID) error {
 	traces, state, err := s.readCurrentTraces(ctx, []model.TraceID{id}, nil)
-	if err != nil || len(traces[0].pages) == 0 {
+	if err != nil || len(traces[0].Pages) == 0 {
 		return err
 	}
-	revisions, err := traces[0].listRevisions()
+	revisions, err := traces[0].ListRevisions()
 	if err != nil {
 		return err
 	}
@@ -285,6 +276,6 @@ func (s *Shard) appendMergedHead(ctx context.Context, term uint64, id model.Trac
 	history.MarkInheritedLoss(&head)
 	var builder segment.Builder
 	builder.Add(&head)
-	firstPack, _ := state.FindPackAt(traces[0].firstPosition)
+	firstPack, _ := state.FindPackAt(traces[0].FirstPosition)
 	return s.commitImport(term, &builder, firstPack.ID)
 }

@@ -1,4 +1,4 @@
-package store
+package pagereader
 
 import (
 	"context"
@@ -16,25 +16,25 @@ const (
 	minBatchedPageCount = 4
 )
 
-// concurrentPackReader is a segment.PackReader that several goroutines may share, because each of its reads waits for a remote service.
-type concurrentPackReader interface {
+// ConcurrentPackReader is a segment.PackReader that several goroutines may share, because each of its reads waits for a remote service.
+type ConcurrentPackReader interface {
 	GetReadConcurrency() int
 }
 
-// pageResult holds the results of traceReader.readPage.
+// pageResult holds the results of Reader.ReadPage.
 type pageResult struct {
 	page  segment.Page
 	found bool
 	err   error
 }
 
-// readNextPage is readPage for locations[0]. batch holds the results that earlier calls have read ahead for locations.
-func (r *traceReader) readNextPage(ctx context.Context, id model.TraceID, locations []index.Location, batch *[]pageResult) (segment.Page, bool, error) {
+// readNextPage is ReadPage for locations[0]. batch holds the results that earlier calls have read ahead for locations.
+func (r *Reader) readNextPage(ctx context.Context, id model.TraceID, locations []index.Location, batch *[]pageResult) (segment.Page, bool, error) {
 	if len(*batch) == 0 {
 		*batch = r.readPageBatch(ctx, id, locations)
 	}
 	if len(*batch) == 0 {
-		return r.readPage(ctx, id, locations[0])
+		return r.ReadPage(ctx, id, locations[0])
 	}
 	result := (*batch)[0]
 	*batch = (*batch)[1:]
@@ -42,30 +42,30 @@ func (r *traceReader) readNextPage(ctx context.Context, id model.TraceID, locati
 }
 
 // readPageBatch returns the results for a prefix of locations. It is empty if the first page must be read by itself.
-func (r *traceReader) readPageBatch(ctx context.Context, id model.TraceID, locations []index.Location) []pageResult {
+func (r *Reader) readPageBatch(ctx context.Context, id model.TraceID, locations []index.Location) []pageResult {
 	count := r.countBatchPages(locations)
 	if count <= 1 {
 		return nil
 	}
-	batch, readers := make([]pageResult, count), make([]traceReader, count)
+	batch, readers := make([]pageResult, count), make([]Reader, count)
 	var goroutines sync.WaitGroup
 	for rank := range batch {
-		readers[rank] = traceReader{packs: r.packs, state: r.state, withData: r.withData}
+		readers[rank] = Reader{Packs: r.Packs, State: r.State, WithData: r.WithData}
 		goroutines.Go(func() {
 			result := &batch[rank]
-			result.page, result.found, result.err = readers[rank].readPage(ctx, id, locations[rank])
+			result.page, result.found, result.err = readers[rank].ReadPage(ctx, id, locations[rank])
 		})
 	}
 	goroutines.Wait()
 	for rank := range readers {
-		r.decodedBytes += readers[rank].decodedBytes
+		r.DecodedBytes += readers[rank].DecodedBytes
 	}
 	return batch
 }
 
 // countBatchPages returns the length of the prefix of locations that can be read concurrently.
-func (r *traceReader) countBatchPages(locations []index.Location) (count int) {
-	packs, isConcurrent := r.packs.(concurrentPackReader)
+func (r *Reader) countBatchPages(locations []index.Location) (count int) {
+	packs, isConcurrent := r.Packs.(ConcurrentPackReader)
 	if !isConcurrent || len(locations) < minBatchedPageCount {
 		return 0
 	}
