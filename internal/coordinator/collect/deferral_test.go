@@ -103,6 +103,9 @@ func TestDeferredTraceIsGrantedAtOnceOnRequest(t *testing.T) {
 			require.True(t, slices.ContainsFunc(s.manifest.Triggers, func(trigger model.Trigger) bool { return trigger.Name == "slow" }))
 			s.runFor(5 * time.Second)
 			require.True(t, s.isIdle())
+			for _, revision := range s.revisions {
+				require.Less(t, revision.Header.AcceptedAtUnixMicro, (4 * time.Second).Microseconds(), "the header has the first trigger's time")
+			}
 		})
 	}
 }

@@ -61,11 +61,10 @@ func (e *Engine) reviewOpen(t *trace) {
 
 // scheduleWait sets the timer of a trace whose revision is not due. The collected time can step back when a host joins or reconnects.
 func (e *Engine) scheduleWait(t *trace, isCollected bool) {
-	isUnfed := len(e.unfed) > 0 && t.fedAt >= e.unfed[0].fedAt
 	switch {
 	case isCollected:
 		e.timers.scheduleReview(t, t.writeAt)
-	case !isUnfed:
+	case t.unfedCount == 0:
 		e.timers.scheduleReview(t, e.now+answerInterval)
 	case t.collection != nil:
 		e.timers.scheduleReview(t, e.now+reviewInterval)

@@ -56,12 +56,13 @@ type simulatedCluster struct {
 	losesTime bool
 	shardLag  time.Duration
 
-	engine      *collect.Engine
-	tracker     *feed.Tracker
-	term        uint64
-	pausedUntil time.Duration
-	nextTickAt  time.Duration // Of a tick that an event has scheduled.
-	firstRecord []byte        // Of the term, until it is committed. It precedes every other command.
+	engine       *collect.Engine
+	tracker      *feed.Tracker
+	term         uint64
+	pausedUntil  time.Duration
+	betweenTicks func()        // Runs when a tick has left work.
+	nextTickAt   time.Duration // Of a tick that an event has scheduled.
+	firstRecord  []byte        // Of the term, until it is committed. It precedes every other command.
 	// correctedTerm is the last in which a host that had had the feed before has answered. After a later one, a jump may move any period.
 	correctedTerm         uint64
 	mayMovePeriods        bool
@@ -298,6 +299,9 @@ func (c *simulatedCluster) scheduleTick() {
 
 func (c *simulatedCluster) tickLeader() {
 	for c.engine.Tick(c.getShardTime(), 0) {
+		if c.betweenTicks != nil {
+			c.betweenTicks()
+		}
 	}
 	if c.now < c.grantsStartAt {
 		c.engine.GrantTraces(0, 1)

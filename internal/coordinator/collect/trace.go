@@ -61,6 +61,7 @@ type trace struct {
 	delivery delivery
 	hinted   []model.HostKey // The hosts that have been sent a hint, or have reported.
 
+	unfedCount int32  // Of its submissions in Engine.unfed.
 	generation uint32 // Counts detached collections, which invalidates queued references to their members.
 	// The trace counts in Stats.CreditedTraces, in Stats.GrantedTraces and in lateLoads.loadingCount, and is in lateLoads.queue.
 	isCredited, isGranted, isLateLoad, isLoadQueued bool

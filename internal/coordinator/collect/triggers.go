@@ -77,6 +77,7 @@ func (e *Engine) addSubmission(t *trace, added *submission) {
 	if t.triggerIndex, t.fedAt, t.writeAt = added.index, added.fedAt, never; added.requester != nil && len(t.submissions) == 1 {
 		t.writeAt = added.fedAt + holdTickCount*e.tracker.Tick
 	}
+	t.unfedCount++
 	e.unfed, e.unwritten = append(e.unfed, added), append(e.unwritten, added)
 }
 
@@ -94,7 +95,9 @@ func (e *Engine) reviewCollected() (hasMore bool) {
 		if count%PrefetchCount == 0 {
 			prefetchSubmissions(e.unfed[:min(PrefetchCount, len(e.unfed))])
 		}
-		e.reviewTrace(popFront(&e.unfed).trace)
+		t := popFront(&e.unfed).trace
+		t.unfedCount--
+		e.reviewTrace(t)
 	}
 	return false
 }
@@ -130,7 +133,7 @@ func (e *Engine) applyTrigger(t *trace, added *submission) {
 	}
 	facts.DeferredAt, t.previous.grantedAtUnixMicro = added.deferredAt, cmp.Or(added.grantedAtUnixMicro, t.previous.grantedAtUnixMicro)
 	if len(t.triggers) == 0 && t.previous.number == 0 {
-		t.previous.acceptedAtUnixMicro, facts.Start = added.AcceptedAtUnixMicro, triggeredAt-model.LateWindow
+		t.previous.acceptedAtUnixMicro, facts.Start = e.findFirstAcceptance(t, added), triggeredAt-model.LateWindow
 		if added.resumed != nil {
 			facts.Start = added.resumed.pendingSince - model.LateWindow
 		}
@@ -141,6 +144,20 @@ func (e *Engine) applyTrigger(t *trace, added *submission) {
 	facts.TriggeredAt, facts.FedAt, facts.WaitStart = added.fedAt, added.fedAt, facts.DueFrom
 	t.triggers, t.previous.firstFinishedAtUnixMicro = model.MergeTrigger(t.triggers, added.Trigger), 0
 	t.markModified(e.now)
+}
+
+// findFirstAcceptance returns the wall time of added, or of a deferred trigger that it has overtaken.
+func (e *Engine) findFirstAcceptance(t *trace, added *submission) (unixMicro int64) {
+	unixMicro = added.AcceptedAtUnixMicro
+	if added.resumed != nil || e.backlog.isEmpty() && len(t.submissions) == 1 {
+		return unixMicro
+	}
+	for _, trigger := range e.effects.GetPending(t.id).Triggers {
+		if trigger.Name != "" {
+			unixMicro = min(unixMicro, trigger.AcceptedAtUnixMicro)
+		}
+	}
+	return unixMicro
 }
 
 // applyRenewal says that the key has entered the feed again. A host that had stopped watching it must answer the new one.
