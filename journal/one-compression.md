@@ -123,4 +123,4 @@ take about 210 µs of the target's 260.
 | `single-hot-host.yaml` | 55,000/s: 100% and 99.6%. 60,000: 83%. | 70,000/s: 100% twice. 78,000: 67%. | The buffer's lock. The agent takes 0.8 core at 70,000/s, with a flat profile. |
 | `large-spans.yaml` | 492 MB/s: 100%. 653: 99.7%. 813: 99.0%. | 653: 99.7%. 813: 98.9%. | History. At 813 MB/s a hot host holds 2.3 s of this random payload, and requests last up to 4 s. |
 
-Several cores for one buffer would need partitions by trace ID, each with its own ring, arena and sets. That changes the buffer's format, and was not built.
+Several cores for one buffer would need partitions by trace ID, each with its own ring, arena and sets. That changes the buffer's format, and was not built ([hot-host.md](hot-host.md)).
