@@ -1,6 +1,7 @@
 package collect
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -178,6 +179,6 @@ func (e *Engine) startRound(t *trace) {
 		t.facts.WaitStart = t.openedAt
 	}
 	if previous.firstFinishedAtUnixMicro == 0 {
-		previous.firstFinishedAtUnixMicro = judged.FinishedAtUnixMicro
+		previous.firstFinishedAtUnixMicro = cmp.Or(judged.FirstFinishedAtUnixMicro, judged.FinishedAtUnixMicro)
 	}
 }

@@ -46,3 +46,18 @@ func TestOverdueTraceNamesAHostWhoseLagHasEnded(t *testing.T) {
 	s.requireTrace(2*time.Second, "incomplete with 2 spans, d unreachable")
 	s.requireTrace(10*time.Second, "complete with 3 spans")
 }
+
+// A message makes each late record wait for the export wait, so the trace is overdue before it settles.
+func TestOverdueTraceKeepsTheTimeOfItsFirstStatus(t *testing.T) {
+	for _, lastRecordAt := range []time.Duration{41 * time.Second, 60 * time.Second} {
+		s := newFixedSchedule(t, model.InputLibrary)
+		call := s.callHost(s.b, simulatedCall{isMessage: true})
+		for at := lastRecordAt; at > requestEnd; at -= 4 * time.Second {
+			s.addVisit(s.c, call, at, at+time.Millisecond)
+		}
+		s.triggerAfterRequest()
+		s.runFor(70 * time.Second)
+		require.Equal(t, model.StatusComplete, s.manifest.Status)
+		require.InDelta(t, 42.3, float64(s.manifest.FirstFinishedAtUnixMicro)/1e6, 0.3, "last_record_at=%v", lastRecordAt)
+	}
+}

@@ -149,7 +149,7 @@ func (e *Engine) describeTrace(t *trace, gaps []manifest.Missing, hasStatus bool
 	if described.Progress.AwaitedHosts, described.Progress.LatestHost = t.listAwaitedHosts(), ""; facts.End-facts.DueFrom > status.MaxDelay/2 {
 		described.Progress.LatestHost = t.latestHost
 	}
-	described.StoredAtUnixMicro, described.FirstFinishedAtUnixMicro = e.GetWallTime().UnixMicro(), previous.firstFinishedAtUnixMicro
+	described.StoredAtUnixMicro, described.FirstFinishedAtUnixMicro = e.GetWallTime().UnixMicro(), e.getFirstFinishTime(t)
 	// A revision in a storm promises less than an earlier one, whose key stays reserved.
 	watchedUntil := described.StoredAtUnixMicro + max(facts.FedAt+e.tracker.GetPromisedWindow(e.exportWait, false)-e.now, 0).Microseconds()
 	if facts.DeferredAt != 0 { // Hosts may have stopped watching the key before its grant.
@@ -167,6 +167,19 @@ func (e *Engine) describeTrace(t *trace, gaps []manifest.Missing, hasStatus bool
 	header.Status, header.ConfirmedLoss = described.Status, described.HasConfirmedLoss()
 	revision.Manifest = e.writeScratch.encoder.AppendManifest(revision.Manifest[:0], described)
 	return described
+}
+
+// getFirstFinishTime returns manifest.Manifest.FirstFinishedAtUnixMicro. The last revision had a status if it was overdue.
+func (e *Engine) getFirstFinishTime(t *trace) (unixMicro int64) {
+	previous := &t.previous
+	hasSameDueTime := previous.number > 0 && previous.status != model.StatusCollecting && previous.facts.DueFrom == t.facts.DueFrom
+	if previous.firstFinishedAtUnixMicro != 0 || !hasSameDueTime {
+		return previous.firstFinishedAtUnixMicro
+	}
+	if dueAt := e.tracker.GetCoverage().FindDueTime(&t.facts); dueAt != 0 {
+		return max(dueAt, previous.storedAtUnixMicro)
+	}
+	return 0
 }
 
 // addExceptions sets described.Exceptions and returns their encoding. The fleet's list is shared with other traces, unless the trace

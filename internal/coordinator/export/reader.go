@@ -33,6 +33,7 @@ type waitingTrace struct {
 	positions catalog.Extent // Of its segment.
 	// changedSince is the version of the coverage log with which the revision was exported, or noChange.
 	changedSince time.Duration
+	isInherited  bool // See logReader.
 	delay        time.Duration
 	dueAt        time.Time
 }
@@ -197,7 +198,7 @@ func (r *logReader) readChangedSegment(ctx context.Context) error {
 	}
 	ids, positions, err := r.source.ListFinished(ctx, first.Start)
 	for index := 0; index < len(ids) && err == nil; index++ {
-		trace := waitingTrace{id: ids[index], positions: positions, changedSince: r.changedSince}
+		trace := waitingTrace{id: ids[index], positions: positions, changedSince: r.changedSince, isInherited: r.isInherited}
 		var isDone bool
 		if isDone, err = r.exportIfSettled(ctx, trace); err == nil && !isDone && !r.isWaiting(trace) {
 			r.postponeTrace(trace)
@@ -225,7 +226,7 @@ func (r *logReader) addChange(ctx context.Context, stored, judged *model.Revisio
 		return nil //nolint:nilerr // Its first export has counted a damaged trace.
 	}
 	exported := *stored
-	if r.isInherited {
+	if trace.isInherited {
 		exported = *judged
 		exported.Manifest = (&manifest.Manifest{Status: model.StatusCollecting}).Append(nil)
 	} else if !status.JudgeSettled(&exported, status.State{Log: state.Log}.Before(trace.changedSince)) {

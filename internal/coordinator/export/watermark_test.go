@@ -130,3 +130,21 @@ func TestChangeOfAPendingRevisionWaitsBesideThatOfItsPredecessor(t *testing.T) {
 	require.NoError(t, reader.readChangedSegment(t.Context()))
 	require.Len(t, reader.waiting, 2)
 }
+
+// The earlier leader has exported the trace as incomplete.
+func TestNewLeaderSendsTheChangedStatusOfATraceThatIsPending(t *testing.T) {
+	source := newTestSource()
+	source.addLiveRevision(model.TraceID{1}, 3*time.Second)
+	proof := manifest.Proof{AcknowledgedAt: 2 * time.Second, ReadUntil: 2 * time.Second, VerifiedUntil: 2 * time.Second}
+	source.advanceWatermark(15*time.Second, coverage.Silence{
+		Host: "b", IsListed: true, Exceptions: []manifest.Exception{{Host: "b", Reason: model.ReasonUnreachable, Proof: proof, To: manifest.MaxTime}},
+	})
+	source.position.Store(1)
+	source.pendingSince.Store(int64(20 * time.Second))
+	source.advanceWatermark(20*time.Second, coverage.Silence{Host: "b"})
+	destination := source.startExport(t)
+	time.Sleep(2 * pollInterval)
+	source.pendingSince.Store(0)
+	source.advanceWatermark(21 * time.Second)
+	destination.waitForStatuses(t, "complete")
+}

@@ -225,6 +225,19 @@ func (v View) FindCoveringTime(facts *manifest.Facts, notBefore time.Duration) (
 	return v.watermarks[index].UnixMicro, true
 }
 
+// FindDueTime returns the wall time of the first watermark by which the status of a trace was due. It returns zero if there is none,
+// the log has forgotten it, or a trigger has followed it.
+func (l *Log) FindDueTime(facts *manifest.Facts) (unixMicro int64) {
+	if l.GetWatermark().DueUntil < facts.DueFrom {
+		return 0
+	}
+	index := sort.Search(len(l.watermarks), func(index int) bool { return l.watermarks[index].DueUntil >= facts.DueFrom })
+	if index == len(l.watermarks) || index == 0 && l.isTruncated || l.watermarks[index].Time < facts.TriggeredAt {
+		return 0
+	}
+	return l.watermarks[index].UnixMicro
+}
+
 // AppendExceptions appends the exceptions of the intervals that overlap a trace, whether or not their proofs cover it.
 func (v View) AppendExceptions(dst []manifest.Exception, id model.TraceID, facts *manifest.Facts) []manifest.Exception {
 	dst = v.appendIntervals(dst, v.log.findClosedSince(facts.WrittenAt), id, facts)

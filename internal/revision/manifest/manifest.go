@@ -33,7 +33,7 @@ type Manifest struct {
 	StoredAtUnixMicro int64
 	// FinishedAtUnixMicro is zero in a live revision and in a collecting one.
 	FinishedAtUnixMicro int64
-	// FirstFinishedAtUnixMicro is zero, unless an earlier revision with the same triggers had finished.
+	// FirstFinishedAtUnixMicro is zero, unless the trace has had an earlier status with the same triggers.
 	FirstFinishedAtUnixMicro int64
 	WatchedUntilUnixMicro    int64 // Zero in a collecting revision and in version 1.
 	GrantedAtUnixMicro       int64 // Zero unless the trace was deferred.

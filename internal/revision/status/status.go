@@ -132,6 +132,9 @@ func applyCoverage(id model.TraceID, stored *manifest.Manifest, state State) Pha
 		*stored = judged
 		stored.Status = stored.ComputeStatus()
 		stored.FinishedAtUnixMicro = max(coveredAt, stored.StoredAtUnixMicro+max(gapsDueAt-facts.WrittenAt, 0).Microseconds())
+		if dueAt := state.Log.FindDueTime(facts); dueAt != 0 && max(dueAt, stored.StoredAtUnixMicro) < stored.FinishedAtUnixMicro { // It was overdue.
+			stored.FirstFinishedAtUnixMicro = cmp.Or(stored.FirstFinishedAtUnixMicro, max(dueAt, stored.StoredAtUnixMicro))
+		}
 		return PhaseSettled
 	}
 	if facts.DueFrom > latest.DueUntil || stored.Status == model.StatusCollecting {
