@@ -71,7 +71,7 @@ func newSamples() map[Type]sample {
 			Refusals: []model.RefusalCount{{Name: "slow", Count: 8}}, HasCoverage: true, ExportWait: time.Second,
 			Coverage: model.Coverage{HistoryAge: time.Hour, Losses: []model.LossInterval{
 				{StartAge: model.UnlimitedAge, EndAge: time.Second, Reason: model.ReasonBufferLost},
-				{StartAge: time.Second, Reason: model.ReasonSpansDropped, IsGapOnly: true},
+				{StartAge: time.Second, Reason: model.ReasonSpansDropped, IsGapOnly: true, IsOverflow: true},
 			}},
 		}, AppendFeedAck, DecodeFeedAck),
 	}
