@@ -59,9 +59,9 @@ lists it, so any node aborts it with a topology that changes nothing. Requiring 
 | Each node writes the child's Raft log itself, with IDs derived from the attempt | The snapshot need not cross the network, and the child stays closed until the commit. |
 | A child's log ID differs from its ancestor's only in the high 12 bits, which the checks of stored bytes ignore | Segments and pieces carry the ID of their writer. |
 | A file is copied before it is truncated or trimmed | These are the only changes in place. A purge already replaces the file. |
-| Files are linked once before the fence | The fence then lasts for one `lstat` of each file. That was not timed with a week of packs, where it might exceed the limit of 5 s. |
+| Files are linked once before the fence | The fence then lasts for one `lstat` of each file. With 341,000 files per node and one core each it fitted in the limit of 5 s, and with twice that it did not. The inode numbers of a directory listing would save the calls. |
 
 The runs in docs/operations.md used the simulator's checker, with no violation. The second had stock SDKs that export every 3 s, and asynchronous calls.
 
 What stands in the way: S3 has no links, so it needs server-side copies or objects that several shards own. A moved replica copies its sibling's old traces too. And the child's first election
-waits for Raft's random timeout, which is about half of the pause.
+waits for Raft's random timeout. Opening a replica with a week of packs took 0.6 s, so a node now opens eight at a time; that was not timed on enough cores to show a gain.

@@ -62,7 +62,7 @@ var (
 type ReplicaHost interface {
 	SplitHost
 	// OpenReplica is called before group starts. directory exists and belongs to the
-	// state machine; it is deleted when the replica leaves the node.
+	// state machine; it is deleted when the replica leaves the node. Several shards may open concurrently.
 	OpenReplica(shard int, directory string, group *raftgroup.Group) (raftgroup.StateMachine, error)
 	// HoldsAllData reports whether the replica has all data that its log refers to. It is called concurrently.
 	HoldsAllData(shard int) bool

@@ -11,19 +11,25 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
 	"github.com/dalmora-pay/retrace/internal/system/durable"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
-const replicaCheckInterval = 500 * time.Millisecond
+const (
+	replicaCheckInterval = 500 * time.Millisecond
+	// maxParallelOpens is the processor count of a usual node. A replica with a week of packs takes 0.6 s to open, and is unavailable until then.
+	maxParallelOpens = 8
+)
 
 // replicaSet opens the replicas that the topology assigns to this node, and deletes those that have moved away.
 type replicaSet struct {
 	cluster *Cluster
 	host    ReplicaHost
 
-	mutex     sync.Mutex               // Only the goroutine of followTopology writes the fields below.
+	mutex     sync.Mutex               // Only followTopology and the goroutines that it waits for write the fields below.
 	groups    map[int]*raftgroup.Group // By group index.
 	lastError error
 
@@ -65,16 +71,22 @@ func (s *replicaSet) followTopology() {
 
 // reconcileGroups also opens, if scanDisk is set, replicas that are no longer assigned: they may still be voters.
 func (s *replicaSet) reconcileGroups(topology *Topology, scanDisk bool) (err error) {
+	var unopened []int
 	for index := metadataGroup; index < len(topology.Shards); index++ {
 		if group := s.groups[index]; group != nil {
 			if group.SetPlacement(topology.getPlacement(index)); group.IsRemoved() {
 				err = errors.Join(err, s.deleteGroup(index, group))
 			}
 		} else if slices.Contains(topology.getGroupNodes(index), s.cluster.config.Name) || scanDisk && s.hasFiles(index) {
-			err = errors.Join(err, s.openGroup(topology, index))
+			unopened = append(unopened, index)
 		}
 	}
-	return err
+	var opens errgroup.Group
+	opens.SetLimit(maxParallelOpens)
+	for _, index := range unopened {
+		opens.Go(func() error { return s.openGroup(topology, index) })
+	}
+	return errors.Join(err, opens.Wait())
 }
 
 func (s *replicaSet) getDirectory(shard int) string {
