@@ -74,10 +74,28 @@ The status is not in the index, because it changes without a revision.
 | Substring of `url.query`, unique to each span | **over 50,000** | 424 to 554 | over 54,000 and 1,800 |
 | Disk, MB | 4,128 and 469 of index | 3,440 | |
 
-The last substring is a miss, and follows from the size limit. Those values are 1.6 KB of entropy per trace for that key alone, and 5.6 KB for all such keys. Keeping them, or n-grams of them, is the Parquet design.
+The last substring was a miss, which [token columns](substring-search.md) have since removed.
 
 With 85,175 packs of one small trace each, and merges turned off to leave the 4,596 files that full packs would have, one value took 71 to 94 ms, and eight searches at once 585 to 666 ms, on one processor with a warm page cache.
-The idle node used 0.02 processors. At full size each search would add about 220 false reads, and on a cold disk two random reads for each file. That was not measured.
+The idle node used 0.02 processors. At full size each search would add about 220 false reads, and on a cold disk two random reads for each file. 
+
+### From disk
+
+A week's index is 670 GB on a node, so it is not in memory. The 179,190 large traces were indexed into 1,200 files, which is about what a node searches for the third of its 85,200 packs that it [builds](index-builder.md).
+Each row has three runs in each of two alternating rounds, with one processor for queries.
+
+| One value, ms | One search, from disk | Eight at once, from disk | Eight at once, in memory |
+|---|---|---|---|
+| Each lookup waits for its two reads | 215 to 396 | 1,159 to 1,592 | 160 to 186 |
+| 16 readers first fetch the buckets of the next 64 files | 104 to 227 | 578 to 1,391 | 225 to 284 |
+
+This is still an emulation. The files have 0.5 MB and not 250, so concurrent searches share some pages, and the 80 false reads of a full-size search are absent.
+
+### Searches of headers
+
+A search by trigger name, service, status or duration opened the table of every pack until its page was full. After 16 tables it now asks the index for the acceptance times that have its names and services, and skips
+the other packs. Times, because a name is indexed in the page that added it, and the search needs the trace's last page. The status is not in the index, and a longest duration per file would still leave a third of the
+packs to `order=slowest`. So a search keeps 64 bytes for each table whose filter column it has read. The first such search after a start is still linear. Neither was timed at the production pack count.
 
 The index is 11% of one copy of the large traces, and 4% of the small traces of `scenarios/storm.yaml`. With three whole copies that is also its share of the disk. With the 4 + 2 code it is about 21% by calculation.
 
@@ -90,7 +108,19 @@ it could not follow anyway. A low thread priority was not tried: a descheduled t
 With three coordinators on four processors that other programs also used, the index then took 0.7 to 1% of a coordinator's profile: at 2,000 and 4,000 traces of 100 KB per second, and at 35,000 small ones.
 The effect on goodput was below the noise of that machine. Three alternating pairs at 50,000 small traces per second gave 42,900 to 49,500 without the index, and 36,200 to 49,500 with it.
 
-## What remains
+### Queries
 
-Each replica decodes every span for its own index, so a cluster pays three times 0.6 ms for a trace. A replica with a hole already copies the files of the others. Building each new file on only one would cut the cost to a third,
-but the newest pages would then be searchable on that one alone.
+A quarter of the processors was still taken from collection once there was no idle one. Queries now get 3% of a node that collects and is 90% busy. One coordinator on one processor was offered 30,000 small traces per second
+for 17 s, which is more than it can store, so none of these rates is sustained. Rounds alternated, on a machine whose other load changed.
+
+| Traces stored per second | Rounds |
+|---|---|
+| No index | 18,619; 16,911; 19,846; 17,155; 11,785; 16,818; 25,397 |
+| The index | 15,789; 17,081; 17,615; 15,363; 17,358; 17,290; 23,159 |
+| The index, and four `compare` at all times | 15,760; 16,406; 18,296 |
+| The same without the 3% limit | 6,480; 7,686; 7,128 |
+
+On one processor the quarter is all of it, so the last row overstates the gain for a larger node. The price is that those comparisons took up to 19 s in place of 5.
+
+The index was 1.4% of that coordinator's profile, and 0.8% of the coordinators' in a fleet at 60,000 triggers per second, when each replica still built its own. The means of the first two rows differ by 2.3%, but four of the seven pairs by 9 to 15%,
+and one by 47% the other way. So these runs cannot confirm 5%. That needs a machine that runs nothing else.
