@@ -27,7 +27,7 @@ Only the last was built, so the others have estimates.
 - **A trace only moves up,** and the eviction of its higher fragment retires the lower ones. Otherwise an older fragment would become the newest, the trace's counts would fall, and a pin would skip new records.
   Keeping a trace in its first tier needs no retirement, but one endless trace of an importer would then flush that tier.
 - **A position holds its tier** in bit 56. That costs about 8 bytes for each fragment above the base tier, and no reader needs a second argument.
-- **The higher indexes are on the heap,** 0.6 MB each for 64 MB and 8 MB for 1 GB, and exist only while their tier is used. In the file they would cost every 64 MB host 5% of its history. A takeover rebuilds them.
+- **The higher indexes are on the heap,** 0.9 MB each for 64 MB and 8 MB for 1 GB, and exist only while their tier is used. In the file they would cost every 64 MB host 7% of its history. A takeover rebuilds them.
 - **The table of services is in the file,** so a service that is silent after a restart keeps its history. It first took a page from the 40 of an 8 MB buffer, and now has one entry for each 160 KB.
 
 ## Result

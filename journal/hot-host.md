@@ -8,7 +8,7 @@ per trace, so the hot agent has less work per trace than in the full one.
 
 ## Where the time goes
 
-The wrong guess was that ingest delays the pins of a hot host. In a run of `fleet-ordinary.yaml` with 4,000 hosts, a hot agent took 0.22 core, 58% of it for ingest, and no hot host was among the four slowest to pin.
+The wrong guess was that ingest delays the pins of a hot host. In a run of `fleet-ordinary.yaml` with 4,000 hosts, a hot agent took 0.22 core, 58% of it for ingest, and no hot host was among the four with the highest mean time to pin.
 
 In the reduced scenario at 80,000 triggers/s, the agent took 0.88 core, or 11 µs for each trace:
 
@@ -22,15 +22,15 @@ In the reduced scenario at 80,000 triggers/s, the agent took 0.88 core, or 11 µ
 
 No function has over 5%, and the largest are cache misses. The lock was held 60% of the time at 75,000/s, and 85% once the ring had wrapped. `GOMAXPROCS` of 1, 2 and 4 gave 0.89, 0.88 and 0.79 core, so moving between cores costs nothing measurable.
 
-Past capacity, goodput falls by a fifth or more. A late pin reads fragments in place of the recent log, and the spans of refused triggers shorten the history to 1 s.
+Past capacity, goodput falls by 15% or more. A late pin reads fragments in place of the recent log, and the spans of refused triggers shorten the history to 1 s.
 
 ## Changes
 
 | Change | Its own result |
 |---|---|
 | In a storm, the provisional pin of a young trace is only a slot (`pin/postponed.go`) | At 60,000/s, alternating: 0.64, 0.58 and 0.70 core before; 0.59, 0.53 and 0.50 after. Pin p99 95, 91 and 120 ms to 86 in each. No gain was measurable past capacity. |
-| Trigger results prefetch their slots and pins, and lookups prefetch further along a chain of fragments | The lookup of a result's pin fell from 2.9% to 0.7% of the samples. Not timed alone. |
-| Events and lines are decoded once, before the lock, and prefetch the table of open visits | That table fell from 2.7% to about 1%. Parsing a plug-in's lines, 5% of its agent, left the lock. |
+| Trigger results prefetch their slots and pins, and lookups prefetch further along a chain of fragments | The lookup of a result's pin fell from 2.7% to 0.6% of the samples. Not timed alone. |
+| Events and lines are decoded once, before the lock, and prefetch the table of open visits | That table fell from 1.7% to 0.8%. Parsing a plug-in's lines, 5% of its agent, left the lock. |
 | Queue spans skip the search for resent copies | Request histories fell from 6.9% to 3.6% at 50 MB/s. |
 | gRPC frames are not cleared | It removes 3.3% of the samples. |
 | The ring retries the field codec after up to 255 fragments, not 31 | It was 1.5 to 2.5% on spans that it does not suit. Not timed alone. |
@@ -56,8 +56,8 @@ At 50 MB/s the last four changes are below the noise: see [host-cost.md](../docs
 
 ## What stands in the way
 
-- **`single-hot-host.yaml`:** 7 to 9 µs of mostly dependent cache misses for each trace, under the lock. Twice `f4a6daf` needs the last design.
+- **`single-hot-host.yaml`:** 8 to 11 µs of mostly dependent cache misses for each trace, under the lock. Twice `f4a6daf` needs the last design.
 - **`large-spans.yaml`:** history, not CPU. With 6 hosts and 66 MB/s the hot agent took 0.1 core, and the buffers of large spans are pooled already. At 813 MB/s a hot host's 256 MB hold 2.3 s of random payload, and requests last up to 4 s
   ([one-compression.md](one-compression.md#hot-hosts-and-large-spans)). Freeing the pages of pinned large spans early would help only where nearly every request is triggered.
 - **0.10 core from the queue:** MinLZ is 27% of the agent, copies 8%, validation 9%, the rest of compaction 15%, and nothing else exceeds 5%. The faster level of MinLZ costs history.
-- **0.15 core over gRPC:** on one thread, the ring and validation are 53% of 0.22 core. grpc-go and the kernel are the rest, with three copies of each byte before the agent sees it. A second thread adds about 15% in wake-ups.
+- **0.15 core over gRPC:** on one thread, the ring and validation are 53% of 0.22 core. grpc-go and the kernel are the rest, with three copies of each byte before the agent sees it. A second thread adds about a sixth, in wake-ups.

@@ -168,7 +168,7 @@ func (r *Ring) assignTiers(now summary.Time) {
 		measured.rateClass = r.classifyRate(measured, now)
 		lowestClass = min(lowestClass, measured.rateClass)
 	}
-	highestTier := 0
+	highestTier, isAssigned := 0, [tierCount]bool{0: true}
 	for _, assigned := range table.services {
 		assigned.tierIndex = assigned.rateClass
 		if assigned.rateClass == lowestClass { // So a host whose services have similar rates reads one index for each lookup.
@@ -176,11 +176,13 @@ func (r *Ring) assignTiers(now summary.Time) {
 		}
 		assigned.tierUseTimes[assigned.tierIndex] = now
 		highestTier = max(highestTier, assigned.tierIndex)
-		r.activateTier(&r.tiers[assigned.tierIndex])
+		isAssigned[assigned.tierIndex] = true
 	}
 	for index := range r.tiers {
 		table.protectedFrom[index] = table.findProtectionStart(index, highestTier)
-		if index > highestTier {
+		if isAssigned[index] {
+			r.activateTier(&r.tiers[index])
+		} else {
 			r.deactivateTier(&r.tiers[index])
 		}
 	}
