@@ -64,10 +64,11 @@ It also reaches a parked trace with no manifest, in 9 of 2,000 schedules. It fou
 Two recorded histories added three more. The export did not look again at a trace whose status changed while it was pending, and dated a superseded status after its successor.
 A request at the end of an outage was dated on the old clock, and so listed the faults of that whole outage.
 
-About 1 of 7,000 schedules still fails, none with a wrong `complete`:
+On new seeds, 6 of 48,000 of these schedules failed, and none of 36,000 of each other kind. One of the six was then fixed. None had a wrong `complete`. These remain:
 
 | Seeds | Failure |
 |---|---|
 | 13062, 202215 | A trace with no span is triggered over 10 minutes after its request, and later drops an entry of a host whose loss is older than that (W24). |
 | 302258 | After an outage, an overdue trace names a healthy host as `still_running` for 0.2 s. |
 | 308682 | Every host dies during an outage, so none corrects the shard time, and the 40 s count without the outage. |
+| 505003, 514032 | A `complete` trace lists a lagging host until it answers, after a second outage. By reading, no host of the first term had had a key, so the second jump moved the period too. |
