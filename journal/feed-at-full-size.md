@@ -75,6 +75,8 @@ The local runs shared a busy machine, and had three coordinators on 4 cores with
 ## What stands in the way
 
 - **The answer waits for the slowest current host of 4,000.** With ten slow hosts and stolen time, a gateway's batch took 150 ms to settle on average, and the age of the current hosts' answers was 430 to 800 ms. Its bound of 500 ms is a promise.
+- **The loss of a gateway still stalled answers for seconds** in both later runs, whose agent machines had up to 4 of 6 cores stolen. Probably one of that gateway's own 190 hosts was seconds behind, and it is awaited for 5 s.
+  A host that already lagged its gateway could be exempt. No later run had machines as fast as the first, so none shows what the changes of this file gain at full size, apart from the feed's bytes.
 - **A missed phase costs a whole tick.** From admission to the feed took 76 to 100 ms on coordinators whose log writes took under 2 ms, and 130 to 230 ms on the starved ones. We estimate that a tick of 40 ms would cost 80 µs per trace.
 - **A saturated coordinator has no priorities.** With three on one core, a commit takes about 200 ms, probably because each goroutine on a trigger's path waits in the run queue behind the collection. Limiting the runnable
   bulk work to the processor count was not tried.
