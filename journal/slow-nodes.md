@@ -84,14 +84,15 @@ for a processor now counts as 1.25. A comparison of the waits themselves was rej
 **Wrong third version: the speed included the rate per shard.** That worked on one machine. With 100 KB traces on nine real coordinators, two of which had 45 to 50% steal, eight
 nodes shed, 27 leaderships moved, and one node ended with ten shards. The credit window belongs to the node, so each inherited shard lowered the rate per shard, and congestion
 scattered the rates from 23 to 640 per second. The utilizations were clear: 0.45 to 0.7 on the healthy nodes, and mostly 1.25 on those two. They are now the only evidence,
-and at most a fifth of the nodes shed. The next table is from the version with rates.
+and at most a fifth of the nodes shed. The second row below is from the version with rates.
 
 | One node with about a tenth of a shared core, 1,000 traces/s | Pin p50; p99 | Answer p50; p99 | Answers with `stored: false` |
 |---|---|---|---|
 | Before | 202; 1,620 ms | 659; 4,065 ms | 1,544 |
 | It sheds to 0.37 after 7 s, and stays there | 136; 1,153 ms | 334; 2,618 ms | 444 |
+| By utilization alone: it sheds to 0.58 after 4 s (a run of 30 s, not 36, on later code) | 147; 743 ms | 369; 1,901 ms | 462 |
 
-Both runs refused 30 triggers. At this rate a follower's fixed work is most of the node's load, and that is not shed.
+The first two runs refused 30 triggers, and the third none. At this rate a follower's fixed work is most of the node's load, and that is not shed.
 
 ### The slow link again
 

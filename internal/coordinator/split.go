@@ -116,13 +116,17 @@ type shardCountKey struct{}
 
 // PinShardCount returns the context of a request that fails if the shard count changes, because it would otherwise miss the new shards.
 func (n *Node) PinShardCount(ctx context.Context) context.Context {
-	return context.WithValue(ctx, shardCountKey{}, n.getShardCount(ctx))
+	return context.WithValue(ctx, shardCountKey{}, n.countShards())
 }
 
 func (n *Node) getShardCount(ctx context.Context) int {
 	if count, _ := ctx.Value(shardCountKey{}).(int); count > 0 {
 		return count
 	}
+	return n.countShards()
+}
+
+func (n *Node) countShards() int {
 	if topology := n.cluster.GetTopology(); topology != nil {
 		return len(topology.Shards)
 	}
@@ -131,7 +135,7 @@ func (n *Node) getShardCount(ctx context.Context) int {
 
 // checkPinnedCount fails if the node's shard count is no longer that of PinShardCount.
 func (n *Node) checkPinnedCount(ctx context.Context) error {
-	if n.getShardCount(ctx) != len(n.cluster.GetTopology().Shards) {
+	if n.getShardCount(ctx) != n.countShards() {
 		return errOtherShardCount
 	}
 	return nil
@@ -180,7 +184,7 @@ func (r *replica) advanceFence(topology *membership.Topology) {
 
 // FenceReplica and the next four methods implement membership.SplitHost.
 func (h replicaHost) FenceReplica(ctx context.Context, shardIndex int, attempt uint64) error {
-	command := (&fence{ShardCount: h.node.getShardCount(ctx), Attempt: attempt, IsActive: true}).encode()
+	command := (&fence{ShardCount: h.node.countShards(), Attempt: attempt, IsActive: true}).encode()
 	for {
 		r := h.node.getReplica(shardIndex)
 		if r == nil {

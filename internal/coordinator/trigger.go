@@ -43,17 +43,22 @@ func (r *replica) submitTrigger(ctx context.Context, trigger clientTrigger) (mod
 
 // SubmitTrigger submits a trigger that has no origin host to the leader of its shard.
 func (n *Node) SubmitTrigger(ctx context.Context, request model.TriggerRequest) model.Outcome {
-	topology := n.cluster.GetTopology()
-	if topology == nil {
+	if n.cluster.GetTopology() == nil {
 		return model.OutcomeUnknown
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
 	trigger := clientTrigger{request, n.cluster.GetSelf().Name}
-	outcome, repeated, err := triggerOperation.run(ctx, n, request.TraceID.Shard(len(topology.Shards)), trigger)
-	// A refusal promises that the trigger was not recorded, which an earlier attempt may have done.
-	if err != nil || repeated && !outcome.IsAccepted() {
-		return model.OutcomeUnknown
+	for mayBeRecorded := false; ; {
+		ctx := n.PinShardCount(ctx)
+		outcome, repeated, err := triggerOperation.run(ctx, n, request.TraceID.Shard(n.getShardCount(ctx)), trigger)
+		mayBeRecorded = mayBeRecorded || repeated
+		switch {
+		case err != nil && n.checkPinnedCount(ctx) != nil: // A split may have given the trace to another shard.
+		case err != nil || mayBeRecorded && !outcome.IsAccepted(): // A refusal promises that the trigger was not recorded.
+			return model.OutcomeUnknown
+		default:
+			return outcome
+		}
 	}
-	return outcome
 }

@@ -117,6 +117,29 @@ func TestSplitKeepsEveryTraceOnce(t *testing.T) {
 	requireCodedTraces(t, nodes[0], slices.Concat(kept, load.listAccepted()))
 }
 
+// startCoordinatorTriggers sends triggers to the API until the result is called. None may fail for the change of the shard count, so one that
+// fails has waited for its timeout.
+func startCoordinatorTriggers(t *testing.T, coordinator *localcluster.Node) (stop func()) {
+	var isStopped atomic.Bool
+	var triggers sync.WaitGroup
+	triggers.Go(func() {
+		for ; !isStopped.Load(); time.Sleep(20 * time.Millisecond) {
+			triggers.Go(func() {
+				startTime := time.Now()
+				if err := coordinator.Client.Trigger(t.Context(), newTraceID(), "slow"); client.HasStatus(err, http.StatusServiceUnavailable) && time.Since(startTime) < 5*time.Second {
+					t.Errorf("trigger failed after %s: %v", time.Since(startTime), err)
+				}
+			})
+		}
+	})
+	stop = func() {
+		isStopped.Store(true)
+		triggers.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
 func TestTraceFromBeforeASplitGainsLateSpansAndTriggers(t *testing.T) {
 	t.Parallel()
 	fleet := startStatusFleet(t)
@@ -129,8 +152,10 @@ func TestTraceFromBeforeASplitGainsLateSpansAndTriggers(t *testing.T) {
 		}
 	}
 	fleet.Agents[2].Pause() // It learns the new count only afterwards.
+	stopTriggers := startCoordinatorTriggers(t, fleet.Coordinators[0])
 	splitShards(t, fleet.Coordinators[0], 2)
 	fleet.Agents[2].Resume()
+	stopTriggers()
 	for index, id := range ids {
 		fleet.exportSpans(t, 1+index/2%2, id, testSpan{name: "late", id: 2, parentID: 1})
 	}
