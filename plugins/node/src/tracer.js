@@ -1,4 +1,4 @@
-// The plug-in's own tracer, for the spans that no other processor would use. It creates the SDK's span objects, but copies their
+// The plug-in's own tracer, for the spans that no other processor would use. It creates spans of the SDK's class, but copies their
 // attributes once instead of three times, and calls neither the sampler nor the other processors.
 'use strict';
 
