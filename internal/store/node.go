@@ -14,6 +14,7 @@
 //	erasure, fragment      large span data
 //	index, indexer         a replica's index, and its upkeep
 //	pagereader             the pages and revisions of one trace
+//	tablesearch            the search by headers
 //	clock, diskspace       the majority's time, and the disk's reserves
 //
 // Nothing is deleted unless the applied catalog rules out its use in every later state, so the store is safe while

@@ -12,10 +12,11 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/coverage"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/pagereader"
+	"github.com/dalmora-pay/retrace/internal/store/tablesearch"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
-// fixedPendingTraces implements PendingTraces.
+// fixedPendingTraces implements tablesearch.PendingTraces.
 type fixedPendingTraces []model.PendingHistory
 
 func (p fixedPendingTraces) IteratePendingHistories(yield func([]model.PendingHistory) bool) {
@@ -114,9 +115,9 @@ func TestSearchReadsOnlyThePendingTracesThatMayHaveTheStatus(t *testing.T) {
 	cluster.setPendingTrigger(newTrigger, model.Trigger{Name: "again"})
 	histories := []model.PendingHistory{{TraceID: firstRound}, {TraceID: lateSpan, FinishedBefore: shard.GetEndPosition()}, {TraceID: newTrigger, FinishedBefore: shard.GetEndPosition()}}
 	for status, expected := range map[model.Status][]model.TraceID{model.StatusCollecting: {newTrigger}, model.StatusIncomplete: nil} {
-		search := searcher{shard: shard, query: &model.Query{Status: status}, reader: pagereader.Reader{State: shard.getCatalog()}, endPosition: shard.GetEndPosition()}
+		search := shard.newSearcher(tablesearch.Request{Query: model.Query{Status: status}}, pagereader.Reader{State: shard.getCatalog()})
 		testutil.WaitUntil(t, "the index has the traces", func() bool {
-			actual, _, err := search.selectFinished(histories)
+			actual, _, err := search.SelectFinished(histories)
 			return err == nil && slices.Equal(expected, actual)
 		})
 	}

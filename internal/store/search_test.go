@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/pagereader"
+	"github.com/dalmora-pay/retrace/internal/store/tablesearch"
 )
 
 func TestRepeatedSearchSkipsTablesWithoutAMatch(t *testing.T) {
@@ -19,8 +21,8 @@ func TestRepeatedSearchSkipsTablesWithoutAMatch(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, shard.getCatalog().Sealed)
 	for _, pack := range shard.getCatalog().Sealed {
-		search := searcher{shard: shard, query: &model.Query{MinDuration: slowest[0].GetDuration() + 1}}
-		require.False(t, search.mayHaveMatch(pack))
+		search := shard.newSearcher(tablesearch.Request{Query: model.Query{MinDuration: slowest[0].GetDuration() + 1}}, pagereader.Reader{State: shard.getCatalog()})
+		require.False(t, search.MayHaveMatch(pack))
 	}
 	for _, query := range []model.Query{{MinDuration: slowest[0].GetDuration()}, {Status: model.StatusIncomplete}, {ConfirmedLoss: new(true)}} {
 		actual, err := shard.Search(t.Context(), query)

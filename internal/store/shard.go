@@ -25,6 +25,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/replicated"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/store/tablesearch"
 	"github.com/dalmora-pay/retrace/internal/system/durable"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
@@ -86,7 +87,7 @@ type Shard struct {
 	purger      purger
 	salvager    salvager
 	importMutex sync.Mutex
-	summaries   summaryCache
+	summaries   tablesearch.SummaryCache
 	spanIndex   atomic.Pointer[SpanIndex] // Nil until SetSpanIndex.
 
 	historyGuard   historyGuard

@@ -1,4 +1,4 @@
-package store
+package tablesearch
 
 import (
 	"context"
@@ -26,21 +26,21 @@ func getSummaryKey(pack catalog.Pack) summaryKey {
 	return summaryKey{pack.ID, pack.Position, pack.Erased.CountBytes()}
 }
 
-// summaryCache is safe for concurrent use, and its zero value is empty.
-type summaryCache struct {
+// SummaryCache is safe for concurrent use, and its zero value is empty.
+type SummaryCache struct {
 	mutex     sync.RWMutex
 	summaries map[summaryKey]*table.Summary
 }
 
 // getSummary returns nil if no search has read the pack's filter column.
-func (c *summaryCache) getSummary(pack catalog.Pack) *table.Summary {
+func (c *SummaryCache) getSummary(pack catalog.Pack) *table.Summary {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return c.summaries[getSummaryKey(pack)]
 }
 
 // addSummary drops the obsolete summaries once they are half of all.
-func (c *summaryCache) addSummary(state *catalog.Catalog, pack catalog.Pack, summary *table.Summary) {
+func (c *SummaryCache) addSummary(state *catalog.Catalog, pack catalog.Pack, summary *table.Summary) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.summaries == nil {
@@ -59,21 +59,21 @@ func (c *summaryCache) addSummary(state *catalog.Catalog, pack catalog.Pack, sum
 }
 
 // summarizeTable keeps the summary of a table whose filter column the search needs anyway.
-func (s *searcher) summarizeTable(reader *table.Reader, pack catalog.Pack) error {
+func (s *Searcher) summarizeTable(reader *table.Reader, pack catalog.Pack) error {
 	isOpen := pack.Position == s.reader.State.Open.Position && s.reader.State.Open.Length > 0
-	if isOpen || s.hasLoss || !table.ReadsFilters(s.query) || s.shard.summaries.getSummary(pack) != nil {
+	if isOpen || s.hasLoss || !table.ReadsFilters(s.query) || s.shard.Summaries.getSummary(pack) != nil {
 		return nil
 	}
 	summary, err := reader.Summarize()
 	if err == nil {
-		s.shard.summaries.addSummary(s.reader.State, pack, &summary)
+		s.shard.Summaries.addSummary(s.reader.State, pack, &summary)
 	}
 	return err
 }
 
-// mayHaveMatch reports false if the summary of pack rules out a result.
-func (s *searcher) mayHaveMatch(pack catalog.Pack) bool {
-	summary := s.shard.summaries.getSummary(pack)
+// MayHaveMatch reports false if the summary of pack rules out a result.
+func (s *Searcher) MayHaveMatch(pack catalog.Pack) bool {
+	summary := s.shard.Summaries.getSummary(pack)
 	if summary == nil || s.hasLoss {
 		return true
 	}
@@ -85,7 +85,7 @@ func (s *searcher) mayHaveMatch(pack catalog.Pack) bool {
 }
 
 // buildTableQuery returns the conditions on the row of a result.
-func (s *searcher) buildTableQuery() model.Query {
+func (s *Searcher) buildTableQuery() model.Query {
 	query := *s.query
 	if query.SlowestFirst && len(s.results) == query.Limit {
 		query.MinDuration = s.results[query.Limit-1].GetDuration()
@@ -102,10 +102,9 @@ func (s *searcher) buildTableQuery() model.Query {
 }
 
 // selectPacksWithTerms removes from packs those in which the span index rules out the terms of the query.
-func (s *searcher) selectPacksWithTerms(ctx context.Context, packs []catalog.Pack) ([]catalog.Pack, error) {
-	spans := s.shard.spanIndex.Load()
-	if spans == nil || s.hasLoss || len(s.query.Terms) == 0 {
+func (s *Searcher) selectPacksWithTerms(ctx context.Context, packs []catalog.Pack) ([]catalog.Pack, error) {
+	if s.shard.SelectPacks == nil || s.hasLoss || len(s.query.Terms) == 0 {
 		return packs, nil
 	}
-	return (*spans).SelectPacks(ctx, packs, s.query.Terms)
+	return s.shard.SelectPacks(ctx, packs, s.query.Terms)
 }

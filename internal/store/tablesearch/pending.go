@@ -1,4 +1,4 @@
-package store
+package tablesearch
 
 import (
 	"context"
@@ -32,7 +32,7 @@ type PendingTraces interface {
 
 // searchPending adds the pending traces that have the status of the query although their rows may not. It reads no page of a
 // trace in its first round, as nearly all are in a storm.
-func (s *searcher) searchPending(ctx context.Context) error {
+func (s *Searcher) searchPending(ctx context.Context) error {
 	if s.pending == nil || s.query.Status == 0 || s.query.Status == model.StatusComplete {
 		return nil
 	}
@@ -40,7 +40,7 @@ func (s *searcher) searchPending(ctx context.Context) error {
 		var ids []model.TraceID
 		var pages [][]index.Location
 		err := s.limits.RunTask(ctx, func() (err error) {
-			ids, pages, err = s.selectFinished(histories)
+			ids, pages, err = s.SelectFinished(histories)
 			return err
 		})
 		for start := 0; err == nil && start < len(ids); start += candidatesPerTask {
@@ -54,13 +54,13 @@ func (s *searcher) searchPending(ctx context.Context) error {
 	return nil
 }
 
-// selectFinished returns the IDs and the pages of those traces that may have a finished revision and the status of the query.
-func (s *searcher) selectFinished(histories []model.PendingHistory) (ids []model.TraceID, pages [][]index.Location, err error) {
+// SelectFinished returns the IDs and the pages of those traces that may have a finished revision and the status of the query.
+func (s *Searcher) SelectFinished(histories []model.PendingHistory) (ids []model.TraceID, pages [][]index.Location, err error) {
 	pendingIDs := make([]model.TraceID, len(histories))
 	for rank := range histories {
 		pendingIDs[rank] = histories[rank].TraceID
 	}
-	pendingPages, err := s.shard.index.FindPages(s.reader.State, pendingIDs)
+	pendingPages, err := s.shard.Index.FindPages(s.reader.State, pendingIDs)
 	for rank, locations := range pendingPages {
 		if locations = slices.DeleteFunc(locations, s.isBeyondEnd); len(locations) > 0 && locations[0].Position < histories[rank].FinishedBefore && s.mayHaveStatus(pendingIDs[rank]) {
 			ids, pages = append(ids, pendingIDs[rank]), append(pages, locations)
@@ -70,13 +70,13 @@ func (s *searcher) selectFinished(histories []model.PendingHistory) (ids []model
 }
 
 // mayHaveStatus reads no page, because nearly every trace may be pending for a late span and its pages may be remote.
-func (s *searcher) mayHaveStatus(id model.TraceID) bool {
-	state := s.shard.node.coordinator.GetTraceState(s.shard.number, id)
+func (s *Searcher) mayHaveStatus(id model.TraceID) bool {
+	state := s.shard.GetTraceState(id)
 	return state.MayBeHeldBack(s.query.Status)
 }
 
 // addPendingTraces adds those traces that match. pages is parallel to ids.
-func (s *searcher) addPendingTraces(ctx context.Context, ids []model.TraceID, pages [][]index.Location) error {
+func (s *Searcher) addPendingTraces(ctx context.Context, ids []model.TraceID, pages [][]index.Location) error {
 	return s.runReadTask(ctx, pages, func() error {
 		for rank, id := range ids {
 			trace, err := s.reader.ReadTrace(ctx, id, pages[rank])
@@ -92,7 +92,7 @@ func (s *searcher) addPendingTraces(ctx context.Context, ids []model.TraceID, pa
 }
 
 // isInRange reports whether row is within the time range of the query, and follows its cursor.
-func (s *searcher) isInRange(row *model.TraceHeader) bool {
+func (s *Searcher) isInRange(row *model.TraceHeader) bool {
 	return row.AcceptedAtUnixMicro >= s.minAcceptedAt && row.AcceptedAtUnixMicro <= s.maxAcceptedAt &&
 		(s.query.After == nil || s.query.GetCursor(row).Compare(*s.query.After) > 0)
 }
