@@ -52,3 +52,25 @@ A rare name is hardly ever deferred, so 60% of the recorded requests use the sto
 | The export stayed `incomplete` after a read had become `complete`: 5 of 6,291 | The trace was pending in the update that withdrew its host's interval, so the export judged it by the earlier log, and never again. | Fixed |
 | The export's latest `retrace.finished_at` belonged to a superseded revision: 3 of 2,773 | That revision's time included a wait for a gap that the next one had closed. | Fixed |
 | A search had `span_count` 2 for 3 spans | A host lost its buffer between two revisions. | Fixed |
+| The same staleness of the export: 1 of 3,945 | Probably a change that was not set aside, because an older revision of its trace was. | Fixed |
+| The same after an election: 12 of 3,103 | A change that the new leader had inherited had to wait, and was then taken for one of its own. | Fixed |
+| A search by time omitted a trace: 1 of 54 | Its first trigger was deferred, so its header had the time of the second. | Fixed |
+
+No run had a partial `complete` trace, a duplicate or foreign span, a lost trigger, or a deleted trace that returned.
+
+## Violations that remain
+
+None of these changed a rule of a checker.
+
+| Violation | Count | Explanation |
+|---|---|---|
+| `wrongly_incomplete` | Up to 32 traces in a run | A fault shortly before the request, or a period with no known start (A17). |
+| `read_regression` | 1 trace | A host failed around an election while the trace was triggered again (A13). |
+| `accepted_before_stored` | 2 traces | No record referred to the span, the answer took 1 to 1.5 s, and the span was readable within 1 s more. Its host was probably over 500 ms behind, which no client can see. |
+| `needlessly_unstored` | 1 trace | Probably a deferral that a second trigger ended, which leaves no `granted_at`. |
+| `unfinished_trace` | 1 trace | The polls missed a status that lasted for a second between two triggers. The export had it. |
+| `lost_after_acceptance_in_later_fault`, in `random-faults.yaml` with starved coordinators | 18 of 240,000 and 41 of 180,000; none in a repetition of the second | The host lost its buffer 7 to 17 s after a trigger that was not deferred, and is listed. The coordinators had faults in between. If the answer was `stored: false`, which was not established, the guarantees allow that and [the scenario's rule](../scenarios/FORMAT.md#outcomes) does not. |
+
+## Not checked
+
+A power loss that drops unsynced writes, real machines, the S3 store under random faults, a plug-in that calls other services, and redaction. One run of the client has five agents.
