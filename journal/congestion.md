@@ -45,3 +45,77 @@ instant, which was often near zero between two segments. The signal is now the h
 
 **Wrong guess: the worst node.** In `fleet-ordinary.yaml` on 21 coordinators at `a5b61222`, one starved node had a delay of about 100 ms, and all others under 30. Every shard's share fell to 0.2,
 and 64% of the storm was deferred. (That run is invalid: agent machines had up to 70% stolen.) The delay of one peer in eight now counts a quarter.
+
+## On 21 coordinators
+
+`fleet-brief.yaml` at `f1351c57`. One run, invalid: 1.2% of the triggers were late. Two coordinators with 60% stolen shed their shards and agents. The other 19 sent and received
+200 to 240 MB/s each, which is about the overlay's limit, with 3 idle cores. So the network binds, and the next gain must come from bytes: of the 93 KB received per trace, 26 are the hop from a gateway to the leader.
+A plug-in on a starved hot host dropped batches, which is why 32% are not complete.
+
+`fleet-brief.yaml`, seed 16: 4000 agents on 100 machines, 21 coordinators, 84 shards. Valid: false. Violations: 0.
+
+| Requests | dependency_error | slow |
+|---|---|---|
+| Offered; refused; deferred | 3623004; 0; 1857365 | 139017; 0; 0 |
+| Whole; with no gap; complete | 99.990%; 98.986%; 68.423% | 99.995%; 99.581%; 62.037% |
+| The same, of the unaffected | 99.990%; 98.986%; 68.423% | 99.995%; 99.581%; 62.037% |
+| Rate; stored per second in the peak | missed; 47246 | missed; 1963 |
+| Pinned, p50/p99 ms | 376.2/2566.3 | 391.6/2322.1 |
+| Answered | 1200.1/2369.0 | 1720.2/2276.1 |
+| Stored | 3534.1/39747.5 | 2101.1/4867.0 |
+| Status | 10407.3/45720.8 | 8692.8/12711.5 |
+
+| Storing the peak | Measured | Limit | How the limit is counted |
+|---|---|---|---|
+| Time, s | 87.4, of which 27.4 to drain | 60.0 | The longer of the peak, 60 s, and 5.4 s for 3608920 traces on 168 cores |
+| Coordinator CPU per trace, µs | 1100, or 4.4 times the limit | 250 | Given, from unit costs |
+| Received by coordinators per trace, KB | 93.3 |  |  |
+
+| Last event for the peak's unaffected requests, s after the peak's end | Machines | Half | 90% | Last | Long tail |
+|---|---|---|---|---|---|
+| Pinned | 100 | 1.10 | 1.41 | 3.00 | 1.59 |
+| Answered | 21 | 2.22 | 2.76 | 2.78 | 0.02 |
+| Granted and stored | 21 | 19.40 | 25.17 | 27.37 | 2.20 |
+| Status | 21 | 25.36 | 33.07 | 41.57 | 8.50 |
+
+| From the peak's start until 90% had stored or pinned: median / 90% / highest; sum | Coordinators | Agent machines |
+|---|---|---|
+| Cores: Retrace | 2.28 / 2.60 / 2.65; 45.7 | 1.46 / 1.81 / 2.85; 150.0 |
+| Cores: simulator | 0.00 / 0.01 / 0.01; 0.1 | 0.59 / 0.69 / 1.04; 60.2 |
+| Cores: kernel network stack, and other processes such as services with faults | 1.42 / 1.54 / 1.60; 27.9 | 0.12 / 0.21 / 0.48; 11.1 |
+| Cores: waiting for disk | 0.18 / 0.26 / 0.39; 4.0 | 0.02 / 0.02 / 0.03; 1.9 |
+| Cores: stolen | 0.78 / 2.15 / 5.01; 24.1 | 0.65 / 2.02 / 3.01; 84.9 |
+| Cores: idle | 3.23 / 3.87 / 4.07; 66.0 | 3.14 / 4.04 / 4.56; 295.9 |
+| MB/s received | 204.65 / 231.94 / 240.74; 3925.2 | 13.37 / 14.11 / 14.63; 1353.0 |
+| MB/s sent | 195.36 / 225.99 / 231.25; 3862.8 | 13.30 / 15.82 / 16.38; 1391.3 |
+| Retransmissions/s | 72.71 / 114.85 / 126.27; 1608.8 | 3.44 / 27.41 / 74.86; 1011.8 |
+| MB/s to disk | 103.01 / 125.36 / 138.85; 1937.2 | 0.81 / 0.90 / 4.29; 88.2 |
+| Share of the time that the disk was busy | 0.24 / 0.28 / 0.55; 5.4 | 0.05 / 0.11 / 0.24; 6.7 |
+| Speed of one core, MB/s of SHA-512 | 497.41 / 680.94 / 767.81; 10736.9 | 516.02 / 709.03 / 779.45; 53075.3 |
+
+| What coordinators waited for in the middle of the peak | Count | Mean ms | Highest mean of one coordinator |
+|---|---|---|---|
+| `retrace_coordinator_stage_seconds all_hosts` | 62180 | 1680.6 | 1858.4 on c2 |
+| `retrace_coordinator_stage_seconds current_hosts` | 62180 | 838.3 | 1284.2 on c2 |
+| `retrace_coordinator_stage_seconds responsive_hosts` | 62180 | 781.1 | 1239.1 on c2 |
+| `retrace_coordinator_stage_seconds first_revision` | 7762 | 3209.1 | 5406.3 on c13 |
+| `retrace_coordinator_stage_seconds segment_commit` | 6340 | 699.7 | 977.8 on c2 |
+| `retrace_store_write_seconds` | 6342 | 573.5 | 817.4 on c2 |
+| `retrace_store_received_piece_seconds` | 57689 | 26.7 | 104.5 on c2 |
+| `retrace_coordinator_stage_seconds trigger_commit` | 10550 | 123.2 | 149.0 on c2 |
+| `retrace_coordinator_stage_seconds segment_open` | 6340 | 93.9 | 105.4 on c0 |
+| `retrace_coordinator_stage_seconds inbox` | 62180 | 5.8 | 9.2 on c11 |
+| `retrace_coordinator_feed_answer_seconds` | 2631 | 132.9 | 201.7 on c2 |
+| `retrace_raft_write_duration_seconds` | 31982 | 3.5 | 23.0 on c15 |
+
+| Phase | Last machines | s after the peak's end | Why |
+|---|---|---|---|
+| Pinned | machine 42 | 3.00 | a slower machine; speed 0.78 and work 1.15 of the median, 3.0 cores idle and 1.0 stolen, 25 retransmissions/s |
+| Pinned | machine 52 | 1.43 | waiting for others; speed 1.06 and work 1.13 of the median, 3.6 cores idle and 0.5 stolen, 1 retransmissions/s |
+| Pinned | machine 99 | 1.42 | waiting for others; speed 0.98 and work 0.98 of the median, 4.0 cores idle and 0.2 stolen, 0 retransmissions/s |
+| Answered | c9 | 2.78 | a slower machine; speed 1.01 and work 1.00 of the median, 2.3 cores idle and 2.1 stolen, 91 retransmissions/s |
+| Answered | c0 | 2.76 | a slower machine, more work; speed 0.86 and work 1.50 of the median, 2.5 cores idle and 1.4 stolen, 86 retransmissions/s |
+| Granted and stored | c9 | 27.37 | a slower machine; speed 1.01 and work 1.00 of the median, 2.4 cores idle and 2.2 stolen, 80 retransmissions/s |
+| Granted and stored | c17 | 25.99 | a slower machine; speed 1.54 and work 1.00 of the median, 3.2 cores idle and 0.9 stolen, 97 retransmissions/s |
+| Status | c17 | 41.57 | a slower machine; speed 1.54 and work 1.00 of the median, 3.2 cores idle and 1.0 stolen, 90 retransmissions/s |
+| Status | c13 | 38.13 | waiting for others; speed 1.33 and work 1.00 of the median, 3.6 cores idle and 0.2 stolen, 117 retransmissions/s |

@@ -103,5 +103,5 @@ The machines were other ones, with faster cores (715 against 500 MB/s of SHA-512
 Nearly all that is not whole was refused. The host that crashed at 62 s is listed by 646,498 traces, of which 646,197 are whole. A coordinator's restart at 30 s
 left 99.99% of the next 5 s complete.
 
-The coordinators are still 40% idle while they defer a fifth of the storm, and an answer takes 1.25 s longer than the pins. Where that time goes is not measured. CPU per trace is 7.8 times the limit.
+The coordinators are still 40% idle while they defer a fifth of the storm, and an answer takes 1.25 s longer than the pins. [A later run](answer-latency.md) measured that time. CPU per trace is 7.8 times the limit.
 One coordinator's profile has 42% in the event loops (16% writing revisions), 19% serving agents and HTTP, 6% writing segments and 5% marking garbage. Neither the report nor the logs give the cause of a refusal.
