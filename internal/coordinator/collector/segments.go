@@ -87,7 +87,7 @@ func (w *segmentWriter) addRevision(ctx context.Context, revision *model.Revisio
 
 // getDelay returns admission.Backlog.StoreDelay.
 func (w *segmentWriter) getDelay() time.Duration {
-	if len(w.submitted) == 0 || w.fastestCommit == 0 {
+	if len(w.submitted) == 0 {
 		return 0
 	}
 	return time.Since(w.submitted[0].submittedAt) - w.fastestCommit
