@@ -163,6 +163,13 @@ func (e *Engine) startRound(t *trace) {
 	if previous.status == model.StatusCollecting || previous.number == 0 || t.facts.DueFrom >= t.openedAt {
 		return
 	}
+	// Without a submission, only the log before openedAt decides. A judgement takes time for each failed host, and a waiting trace has many reviews.
+	if len(t.submissions) == 0 {
+		if previous.judgedBefore == t.openedAt || previous.facts.WrittenAt != manifest.MaxTime && previous.facts.WrittenAt > t.openedAt {
+			return
+		}
+		previous.judgedBefore = t.openedAt
+	}
 	judged := manifest.Manifest{
 		Status: previous.status, IsLive: previous.facts.WrittenAt != manifest.MaxTime, Facts: previous.facts, Gaps: previous.gaps,
 		Exceptions: previous.exceptions, StoredAtUnixMicro: previous.storedAtUnixMicro,

@@ -149,6 +149,8 @@ type previousRevision struct {
 	exceptions   []manifest.Exception
 	gaps         []manifest.Missing
 	awaitedHosts []string
+	// judgedBefore is the last trace.openedAt for which startRound has judged it.
+	judgedBefore time.Duration
 
 	storedAtUnixMicro        int64
 	firstFinishedAtUnixMicro int64

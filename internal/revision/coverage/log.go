@@ -258,9 +258,13 @@ func (v View) ListOverdueExceptions(id model.TraceID, facts *manifest.Facts) []m
 }
 
 func (v View) appendIntervals(dst []manifest.Exception, intervals []Interval, id model.TraceID, facts *manifest.Facts) []manifest.Exception {
+	const maxReservedCount = 128
 	for index := range intervals {
 		interval := &intervals[index]
 		if (interval.AddedAt < v.before || v.hasLaterIntervals) && interval.RemovedAt >= v.before && interval.Concerns(id, facts) {
+			if len(dst) == cap(dst) { // In an incident, most open intervals concern every trace.
+				dst = slices.Grow(dst, min(len(intervals)-index, maxReservedCount))
+			}
 			dst = append(dst, interval.Exception)
 		}
 	}

@@ -36,7 +36,7 @@ func addExceptions(stored *manifest.Manifest, overlapping []manifest.Exception) 
 	stored.Exceptions = overlapping
 	var applying []manifest.Exception
 	for exception := range stored.IterateUnverified {
-		applying = append(applying, *exception)
+		applying = append(slices.Grow(applying, len(overlapping)-len(applying)), *exception)
 	}
 	var gaps []manifest.Missing
 	for _, gap := range stored.Gaps {
