@@ -78,7 +78,7 @@ type Backlog struct {
 	HostLag time.Duration
 	// NetworkDelay is the time for which data queues at the most congested node.
 	NetworkDelay time.Duration
-	// StoreDelay is the age of the oldest uncommitted segment beyond the time of the fastest commit.
+	// StoreDelay is the age of the oldest uncommitted segment beyond the time of the fastest commit, or that of the oldest unhandled report.
 	StoreDelay time.Duration
 	// AreMostHostsBehind says that a grant would bring few spans in time. The others would arrive later, with no credit.
 	AreMostHostsBehind bool

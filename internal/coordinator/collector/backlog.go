@@ -40,8 +40,9 @@ func (l *eventLoop) reportBacklog() {
 	backlog := admission.Backlog{
 		CreditedTraces: stats.CreditedTraces, GrantedTraces: stats.GrantedTraces, DeferredTraces: l.options.State.CountDeferred(),
 		Bytes: stats.UnfetchedBytes + l.segments.countBytes(), MemoryLoad: l.options.GetMemoryLoad(), HostLag: l.tracker.GetHostLag(),
-		NetworkDelay: l.options.Hub.GetWorstDelay(), StoreDelay: l.segments.getDelay(), AreMostHostsBehind: !l.tracker.AreMostHostsCurrent(),
-		LeaderCount: int(l.options.LeaderCount.Load()), ProcessorCount: budget.GetProcessorCount(), MaxDeferral: time.Duration(l.settings.MaxDeferral),
+		NetworkDelay: l.options.Hub.GetWorstDelay(), StoreDelay: max(l.segments.getDelay(), l.now-l.handledUntil),
+		AreMostHostsBehind: !l.tracker.AreMostHostsCurrent(),
+		LeaderCount:        int(l.options.LeaderCount.Load()), ProcessorCount: budget.GetProcessorCount(), MaxDeferral: time.Duration(l.settings.MaxDeferral),
 	}
 	var backlogCount, promotedCount int
 	var drainTime time.Duration
