@@ -84,7 +84,7 @@ for a processor now counts as 1.25. A comparison of the waits themselves was rej
 **Wrong third version: the speed included the rate per shard.** That worked on one machine. With 100 KB traces on nine real coordinators, two of which had 45 to 50% steal, eight
 nodes shed, 27 leaderships moved, and one node ended with ten shards. The credit window belongs to the node, so each inherited shard lowered the rate per shard, and congestion
 scattered the rates from 23 to 640 per second. The utilizations were clear: 0.45 to 0.7 on the healthy nodes, and mostly 1.25 on those two. They are now the only evidence,
-and at most a fifth of the nodes shed. The second row below is from the version with rates.
+and at most a fifth of the nodes shed. In three later fleet runs two nodes, none and two shed, each while it waited for a processor. The second row below is from the version with rates.
 
 | One node with about a tenth of a shared core, 1,000 traces/s | Pin p50; p99 | Answer p50; p99 | Answers with `stored: false` |
 |---|---|---|---|
