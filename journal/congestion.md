@@ -26,11 +26,11 @@ hosts' lag, which was the network's own queue.
 | The heaviest name and the backlog get a share of the window, which follows the delay | Nothing else limited span data to what the network carries. |
 | A lag that the network's queue explains neither grows the window nor refuses | Deferral removes it. |
 | Few grants while most hosts are behind | Their spans arrived later with no credit, after a revision with nothing in it. |
-| Timeouts follow the round trip, replays wait for their link, and repeated fragment writes have a budget | Each had added load when the network was full. |
+| [Timeouts follow the round trip](congestion-collapse.md), replays wait for their link, and repeated fragment writes have a budget | Each had added load when the network was full. |
 
 ## The signal
 
-The first three runs had 1,000 agents and 15,000 triggers/s on 9 coordinators of 4 cores, with a limit on each node's bandwidth. One run each, and none had a violation.
+The first two runs had 1,000 agents and 15,000 triggers/s on 9 coordinators of 4 cores, with a limit on each node's bandwidth. One run each, and none had a violation.
 
 | Signal and rule | Limit | Refused | Pin p99 | Stored per second in the peak |
 |---|---|---|---|---|
