@@ -25,6 +25,7 @@ One backlog of encoded records serves a full queue, the time before the handshak
 - **Java still lost spans,** 6,524 of 1,170,000, with a backlog of 64 MiB that only a background thread moved, on two busy cores. Now each write first moves four items, and the backlog has 128 MiB.
   The two changes were measured only together.
 - **A late mark of a failed connection.** Node.js learns of a refused connection after its event loop has run again. It then marked the presence file of an agent that had started meanwhile, and the next agent reported a loss. It now marks only a failure of the last 10 ms.
+  That still failed once when the host's first agent started within those 10 ms, so the file must also have existed before the attempt. A later agent that starts within them can still get a false loss at its next restart.
 - **gevent.** Greenlets survive a fork, so the parent's reader would reconnect from the child with the parent's queue ID. They now block there. The child's own start at its first span, because gevent resets its loop after Python's fork hooks.
 - **The first benchmark was wrong for the stock Java SDK,** which dropped spans with batches of 512 on busy cores. It now has batches of 4,096, and the benchmark compares the agent's count with the generator's.
 

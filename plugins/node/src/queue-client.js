@@ -108,10 +108,12 @@ class QueueClient {
     let [delayMs, nextProbeTime, hasHttpAnswer] = [MIN_RETRY_DELAY_MS, 0, false];
     for (;;) {
       const startTime = performance.now();
+      // An agent that creates the file after this attempt has failed would leave the mark to its successor.
+      const hasPresenceFile = existsSync(`${this.#socketPath}.presence`);
       const error = await this.#runConnection();
       if (error instanceof UnusableError) return error.message;
       // After a blocked event loop an agent may be running again, and only its successor would see the mark.
-      if (performance.now() - startTime < MAX_FAILURE_AGE_MS) this.#recorder.presence.markFailedConnection();
+      if (hasPresenceFile && performance.now() - startTime < MAX_FAILURE_AGE_MS) this.#recorder.presence.markFailedConnection();
       const cause = `no queue from RETRACE_SOCKET=${this.#socketPath}: ${error}`;
       if (this.#connection) {
         this.#connection = undefined;
