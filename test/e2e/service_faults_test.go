@@ -84,13 +84,13 @@ func (f serviceFleet) requireCompleteRequest(t *testing.T, service serviceProces
 }
 
 // requireAborted fails if the trace waited for the end of its visit, because that timeout gives the reason still_running.
-func (f serviceFleet) requireAborted(t *testing.T, id client.TraceID) {
+func (f serviceFleet) requireAborted(t *testing.T, id client.TraceID, isConfirmed bool) {
 	t.Helper()
 	trace := f.readFirstStatus(t, 1, id)
 	require.Equal(t, client.StatusIncomplete, trace.Status)
 	require.Equal(t, map[string]int{"agent-0": 1}, getSpanCounts(trace))
 	require.Equal(t, []string{"agent-0", "spans_dropped"}, []string{trace.Missing[0].Host, trace.Missing[0].Reason})
-	require.True(t, trace.Missing[0].Confirmed)
+	require.Equal(t, isConfirmed, trace.Missing[0].Confirmed)
 	require.Less(t, trace.FirstFinishedAt.Sub(trace.Triggers[0].AcceptedAt), 30*time.Second, "the timeout of an open visit is 35 s")
 }
 
@@ -105,7 +105,7 @@ func TestServiceFaultsConcernOnlyTheirOwnTraces(t *testing.T) {
 				finishedID, killedID, overlappingID := fleet.sendWholeRequest(t, victim), fleet.startHeldRequest(victim), fleet.sendWholeRequest(t, survivor)
 				require.NoError(t, victim.Kill())
 				fleet.requireCompleteRequest(t, survivor)
-				fleet.requireAborted(t, killedID)
+				fleet.requireAborted(t, killedID, true)
 				require.NoError(t, checkComplete(fleet.readFirstStatus(t, 1, finishedID), 2))
 				require.NoError(t, checkComplete(fleet.readFirstStatus(t, 1, overlappingID), 2))
 			}
@@ -118,7 +118,7 @@ func TestServiceFaultsConcernOnlyTheirOwnTraces(t *testing.T) {
 			require.NoError(t, victim.Signal(syscall.SIGSTOP))
 			require.NoError(t, fleet.Agents[0].Upgrade(newWaitContext(t)))
 			require.NoError(t, victim.Kill())
-			fleet.requireAborted(t, killedID)
+			fleet.requireAborted(t, killedID, true)
 		},
 		"freeze": func(t *testing.T) {
 			fleet := startServiceFleet(t, binary)
@@ -145,7 +145,8 @@ func TestServiceOfEachReleasedLibraryWorks(t *testing.T) {
 		killedID := fleet.startHeldRequest(service)
 		fleet.requireCompleteRequest(t, service)
 		require.NoError(t, service.Kill())
-		fleet.requireAborted(t, killedID)
+		// The calls of the first release name no span, so its records are also those of a kill that loses only the visit's end.
+		fleet.requireAborted(t, killedID, commit != testutil.ReleaseCommit)
 	}
 }
 
