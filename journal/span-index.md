@@ -121,6 +121,8 @@ for 17 s, which is more than it can store, so none of these rates is sustained. 
 | The same without the 3% limit | 6,480; 7,686; 7,128 |
 
 On one processor the quarter is all of it, so the last row overstates the gain for a larger node. The price is that those comparisons took up to 19 s in place of 5.
+Two attempts to shorten that were dropped. A first sample of 4,096 candidates in place of 65,536 left it at 18 s. Charging a task its thread's processor time, and not its wall time, gave 9 to 12 s, but 9,504 to 21,227 traces per second
+in four runs. The likely reason is that the reads of traces are outside the tasks, so only the inflated wall time pays for them.
 
 The index was 1.4% of that coordinator's profile, and 0.8% of the coordinators' in a fleet at 60,000 triggers per second, when each replica still built its own. The means of the first two rows differ by 2.3%, but four of the seven pairs by 9 to 15%,
 and one by 47% the other way. So these runs cannot confirm 5%. That needs a machine that runs nothing else.

@@ -111,6 +111,9 @@ func TestIncidentPageFindsTheBadVersionOfTheDemo(t *testing.T) {
 	tab.ClickElement(".actions a[href*='from='][href*='min_ms=']")
 	tab.WaitUntil(`!location.search.includes('start=') && document.querySelector('.region:not([hidden])') !== null`)
 
+	tab.OpenURL(pageURL + "&min_ms=0&max_ms=300") // Only failed requests are that short.
+	tab.WaitForText(comparisonPanel, "spans in which an error starts")
+
 	tab.OpenURL(coordinator.APIURL + "/incident")
 	tab.SendKeys("[name=q]", `{ resource.service.name = "ledger" }`+kb.Enter)
 	tab.WaitForText("[aria-label^=Failed]", "None of these traces has an error")

@@ -10,8 +10,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 )
 
-// Only the first replica of a shard that is able to builds and merges files. The others follow it: they copy its files, which takes a
-// twentieth of the time. Nothing has to agree on who builds, because any file of the log is valid on any replica.
+// Only the first replica of a shard that is able to builds and merges files. The others follow it: they copy its files, and decode no
+// span. Nothing has to agree on who builds, because any file of the log is valid on any replica.
 
 const (
 	// DefaultFollowInterval is how long the files of a follower may lag.

@@ -115,13 +115,25 @@ export class IncidentView {
     return Object.keys(this.selection).length === 0 ? [ERRORS] : [];
   }
 
+  /** Reports whether most traces of the selected trigger name, or else of the selected durations, have an error. @param {Overview} overview */
+  #hasMostlyFailed({ triggers, durations }) {
+    const { trigger, min_ms: minMS = 0, max_ms: maxMS = Infinity, start, end } = this.selection;
+    const series = trigger
+      ? triggers.filter(({ name }) => name === trigger)
+      : durations.filter((bucket) => bucket.max_ms > Number(minMS) && bucket.min_ms < Number(maxMS));
+    const [firstStep, endStep] = [start ? Date.parse(start) : this.from, end ? Date.parse(end) : Infinity].map((time) => Math.max(0, (time - this.from) / this.step));
+    /** @param {'steps' | 'failed_steps'} field */
+    const sumSteps = (field) => series.flatMap((counts) => counts[field].slice(Math.floor(firstStep), Math.ceil(endStep))).reduce((sum, count) => sum + count, 0);
+    return sumSteps('failed_steps') > sumSteps('steps') / 2;
+  }
+
   /**
    * Returns the spans that carry the failure or the delay of the selected traces. The condition on the trace is part of their filter,
    * so the spans of the other traces are the baseline.
    * @param {Overview} overview
    * @returns {{query: string, description: string}}
    */
-  selectSpans({ triggers }) {
+  selectSpans(overview) {
     const { failing, trigger, min_ms: minMS, max_ms: maxMS } = this.selection;
     const traceConditions = [
       trigger && `.retrace.trigger = ${JSON.stringify(trigger)}`,
@@ -131,9 +143,7 @@ export class IncidentView {
     /** @param {string} condition */
     const formatFilter = (condition) => `{ ${[condition, ...traceConditions].join(' && ')} }`;
     const failureCondition = failing ? `status = error && ${formatServiceCondition(failing)}` : 'status = error';
-    const counts = triggers.find(({ name }) => name === trigger);
-    const isAboutErrors = failing || (counts ? counts.failed_count >= counts.count / 2 : minMS === undefined);
-    return isAboutErrors
+    return failing || traceConditions.length === 0 || this.#hasMostlyFailed(overview)
       ? { query: `${ERRORS} !<< ${formatFilter(failureCondition)}`, description: 'spans in which an error starts' }
       : { query: formatFilter('duration >= trace:duration / 2'), description: 'spans that take at least half of their trace' };
   }
