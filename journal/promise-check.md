@@ -46,6 +46,8 @@ A rare name is hardly ever deferred, so 60% of the recorded requests use the sto
 
 ## Findings
 
+There were 23 runs of 30 to 160 s on three cores, while the code changed, with 93,400 recorded requests, of which 4,800 were deferred. One more had no verdict, because its faults left no trace `complete`.
+
 | Wrong answer | Cause | State |
 |---|---|---|
 | A backup or a deletion by filter succeeded without deferred traces: 102 of 2,000 in one run | A granted trace left the count of the backlog before it was stored. | Fixed |
@@ -60,16 +62,19 @@ No run had a partial `complete` trace, a duplicate or foreign span, a lost trigg
 
 ## Violations that remain
 
-None of these changed a rule of a checker.
+Each explanation rests on one to three examined traces. The stricter rule for `spans_dropped` was given the documented exception for a request just after an agent's start. No other rule changed for them.
 
 | Violation | Count | Explanation |
 |---|---|---|
 | `wrongly_incomplete` | Up to 32 traces in a run | A fault shortly before the request, or a period with no known start (A17). |
-| `read_regression` | 1 trace | A host failed around an election while the trace was triggered again (A13). |
+| `read_regression` | 16 reads in two runs | A host failed around an election, and a trace that had been triggered twice turned from `complete` to `incomplete`. That matches A13. |
 | `accepted_before_stored` | 2 traces | No record referred to the span, the answer took 1 to 1.5 s, and the span was readable within 1 s more. Its host was probably over 500 ms behind, which no client can see. |
 | `needlessly_unstored` | 1 trace | Probably a deferral that a second trigger ended, which leaves no `granted_at`. |
 | `unfinished_trace` | 1 trace | The polls missed a status that lasted for a second between two triggers. The export had it. |
 | `lost_after_acceptance_in_later_fault`, in `random-faults.yaml` with starved coordinators | 18 of 240,000 and 41 of 180,000; none in a repetition of the second | The host lost its buffer 7 to 17 s after a trigger that was not deferred, and is listed. The coordinators had faults in between. If the answer was `stored: false`, which was not established, the guarantees allow that and [the scenario's rule](../scenarios/FORMAT.md#outcomes) does not. |
+
+After the last fix, three runs had only the second `read_regression`: one during a backlog, one with five coordinators and disk stalls, and an upgrade from `06ffaf85` under load.
+`random-faults.yaml` at under half of its rate had no violation with the seeds 7201 and 7208, nor had `spaced-faults.yaml` with 7202, 7207 and 7209.
 
 ## Not checked
 
