@@ -28,8 +28,9 @@ A late report then waited 1.2 s for others, so the median trace was stored after
 | No name is deferred below 1.75 windows while there is no backlog or congestion | Not measured alone. That run deferred 2%, in stalls under a second. | A longer queue at the start of an overload |
 | A parked trace keeps its manifest decoded | `manifest.Read` was 8% of one coordinator's profile, and left it. CPU per trace fell only from 575 to 567 µs, one run each. | Twice the memory for each parked manifest |
 
-**No run at full size confirms these.** The three later runs of this scenario were invalid, because some agent machines had half or more of their processor time stolen.
-The best of them is below.
+**No run at full size confirms these.** The four later runs of this scenario were invalid, because some agent machines had half or more of their processor time stolen.
+Their storms had 81%, 89%, 99.2% and 95% whole. The first had 4,845 traces unfinished after the drain, and the second 104, and 48 with a late `first_finished_at`, which is fixed. The best of them is below.
+Each lost spans on one to four hot hosts, whose queue lasts 0.3 s.
 
 | Not built | Reason |
 |---|---|

@@ -119,3 +119,80 @@ A plug-in on a starved hot host dropped batches, which is why 32% are not comple
 | Granted and stored | c17 | 25.99 | a slower machine; speed 1.54 and work 1.00 of the median, 3.2 cores idle and 0.9 stolen, 97 retransmissions/s |
 | Status | c17 | 41.57 | a slower machine; speed 1.54 and work 1.00 of the median, 3.2 cores idle and 1.0 stolen, 90 retransmissions/s |
 | Status | c13 | 38.13 | waiting for others; speed 1.33 and work 1.00 of the median, 3.6 cores idle and 0.2 stolen, 117 retransmissions/s |
+
+## On 9 coordinators
+
+`fleet-brief.yaml` with `drain_s: 300` at `61064b8e`. One valid run, on machines with little stolen time. No trigger was refused, and every trace was whole with no gap.
+
+| Missed | Measured | What stands in the way |
+|---|---|---|
+| 99.9% complete | 92.1% | [A drained host is listed after an election](bug-drained-host-after-election.md). One coordinator shed its shards at 15 s, for a delay of 280 ms. |
+| Pin p99 of 1 s | 1.13 s | The worst node's delay stays near its target of 100 ms, and the slowest pins were at the shedding. |
+| `slow` is sustained | Stored after 1.9 s, p99 5.9 s | It shares the network and the store's ordered segments with the storm. A segment took 0.5 to 0.9 s. |
+
+The coordinators stored 15,641 traces/s during the storm and about 22,000/s after it, with half of their cores idle and 200 to 245 MB/s in each direction.
+
+`fleet-brief.yaml --set drain_s=300`, seed 16: 4000 agents on 100 machines, 9 coordinators, 36 shards. Valid: true. Violations: 0.
+
+| Requests | dependency_error | slow |
+|---|---|---|
+| Offered; refused; deferred | 3623004; 0; 3204264 | 139017; 0; 164 |
+| Whole; with no gap; complete | 100.000%; 100.000%; 92.097% | 100.000%; 100.000%; 100.000% |
+| The same, of the unaffected | 100.000%; 100.000%; 92.097% | 100.000%; 100.000%; 100.000% |
+| Rate; stored per second in the peak | missed; 13641 | absorbed; 2000 |
+| Pinned, p50/p99 ms | 347.3/1130.2 | 361.5/1130.2 |
+| Answered | 837.3/2893.5 | 1556.5/3072.4 |
+| Stored | 80043.6/137357.8 | 1863.5/5944.6 |
+| Status | 86710.4/142963.7 | 8186.6/11734.2 |
+
+| Storing the peak | Measured | Limit | How the limit is counted |
+|---|---|---|---|
+| Time, s | 193.3, of which 133.3 to drain | 60.0 | The longer of the peak, 60 s, and 12.5 s for 3608920 traces on 72 cores |
+| Coordinator CPU per trace, µs | 1003, or 4.0 times the limit | 250 | Given, from unit costs |
+| Received by coordinators per trace, KB | 92.7 |  |  |
+
+| Last event for the peak's unaffected requests, s after the peak's end | Machines | Half | 90% | Last | Long tail |
+|---|---|---|---|---|---|
+| Pinned | 100 | 0.70 | 0.77 | 0.78 | 0.01 |
+| Answered | 9 | 1.38 | 1.85 | 1.85 | 0.00 |
+| Granted and stored | 9 | 114.61 | 133.33 | 133.33 | 0.00 |
+| Status | 9 | 118.33 | 136.70 | 136.70 | 0.00 |
+
+| From the peak's start until 90% had stored or pinned: median / 90% / highest; sum | Coordinators | Agent machines |
+|---|---|---|
+| Cores: Retrace | 2.16 / 2.43 / 2.43; 18.7 | 1.25 / 1.51 / 2.02; 128.2 |
+| Cores: simulator | 0.00 / 0.00 / 0.00; 0.0 | 0.55 / 0.66 / 0.78; 55.6 |
+| Cores: kernel network stack, and other processes such as services with faults | 1.59 / 1.71 / 1.71; 13.9 | 0.10 / 0.18 / 0.26; 10.8 |
+| Cores: waiting for disk | 0.14 / 0.57 / 0.57; 1.9 | 0.01 / 0.01 / 0.02; 0.9 |
+| Cores: stolen | 0.20 / 0.29 / 0.29; 1.5 | 0.12 / 0.65 / 2.95; 30.2 |
+| Cores: idle | 3.85 / 5.51 / 5.51; 35.7 | 3.97 / 4.42 / 4.86; 378.7 |
+| MB/s received | 209.24 / 216.91 / 216.91; 1730.2 | 11.26 / 11.52 / 12.20; 1127.6 |
+| MB/s sent | 220.46 / 244.58 / 244.58; 1825.7 | 5.01 / 5.80 / 6.00; 520.2 |
+| Retransmissions/s | 134.16 / 176.19 / 176.19; 1127.4 | 0.48 / 4.15 / 53.43; 242.0 |
+| MB/s to disk | 95.99 / 116.95 / 116.95; 862.6 | 5.50 / 6.63 / 9.32; 493.1 |
+| Share of the time that the disk was busy | 0.19 / 0.27 / 0.27; 1.8 | 0.02 / 0.03 / 0.19; 2.5 |
+| Speed of one core, MB/s of SHA-512 | 611.67 / 763.90 / 763.90; 5701.6 | 565.96 / 766.12 / 785.07; 57766.9 |
+
+| What coordinators waited for in the middle of the peak | Count | Mean ms | Highest mean of one coordinator |
+|---|---|---|---|
+| `retrace_coordinator_stage_seconds current_hosts` | 32629 | 1727.6 | 2862.3 on c3 |
+| `retrace_coordinator_stage_seconds responsive_hosts` | 32629 | 1687.3 | 2830.3 on c3 |
+| `retrace_coordinator_stage_seconds all_hosts` | 32629 | 778.4 | 988.4 on c3 |
+| `retrace_coordinator_stage_seconds first_revision` | 2386 | 4343.0 | 4665.8 on c2 |
+| `retrace_coordinator_stage_seconds segment_commit` | 2609 | 550.1 | 600.8 on c3 |
+| `retrace_store_write_seconds` | 2620 | 433.8 | 484.5 on c4 |
+| `retrace_store_received_piece_seconds` | 24015 | 23.8 | 30.1 on c4 |
+| `retrace_coordinator_stage_seconds trigger_commit` | 4538 | 118.6 | 130.6 on c6 |
+| `retrace_coordinator_stage_seconds segment_open` | 2609 | 89.0 | 97.1 on c3 |
+| `retrace_coordinator_feed_answer_seconds` | 1189 | 115.7 | 161.7 on c3 |
+| `retrace_coordinator_stage_seconds inbox` | 32627 | 3.5 | 5.0 on c3 |
+| `retrace_raft_write_duration_seconds` | 13715 | 1.2 | 2.3 on c4 |
+
+| Phase | Last machines | s after the peak's end | Why |
+|---|---|---|---|
+| Pinned | machine 79 | 0.78 | waiting for others; speed 1.06 and work 0.96 of the median, 3.6 cores idle and 0.2 stolen, 2 retransmissions/s |
+| Pinned | machine 91 | 0.78 | a slower machine; speed 0.75 and work 0.97 of the median, 2.8 cores idle and 1.1 stolen, 4 retransmissions/s |
+| Pinned | machine 102 | 0.78 | waiting for others; speed 0.84 and work 0.95 of the median, 4.3 cores idle and 0.0 stolen, 0 retransmissions/s |
+| Answered | c1 | 1.85 | waiting for others; speed 1.23 and work 1.00 of the median, 3.0 cores idle and 0.1 stolen, 242 retransmissions/s |
+| Granted and stored | c0 | 133.33 | waiting for others; speed 1.00 and work 1.00 of the median, 3.3 cores idle and 0.2 stolen, 134 retransmissions/s |
+| Status | c0 | 136.70 | waiting for others; speed 1.00 and work 1.00 of the median, 3.3 cores idle and 0.2 stolen, 132 retransmissions/s |

@@ -69,3 +69,13 @@ func TestSpanCountIncludesThePartThatAFailedHostHadSent(t *testing.T) {
 	s.runFor(time.Minute)
 	require.EqualValues(t, len(s.spanHosts), s.revisions[len(s.revisions)-1].Header.SpanCount, testutil.KnownIssue)
 }
+
+func TestDeferredTraceDoesNotListADrainedHostAfterAnElection(t *testing.T) {
+	isControl, s := testutil.StartKnownIssue(t), newDeferredSchedule(t)
+	s.d.leaveFleet(requestEnd)
+	if s.runFor(30 * time.Second); !isControl {
+		s.electLeader()
+	}
+	s.runUntil(grantsStartAt + 40*time.Second)
+	require.Equal(t, "complete with 2 spans", s.String(), testutil.KnownIssue)
+}
