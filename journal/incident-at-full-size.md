@@ -9,13 +9,25 @@ and a judgement copies one exception for each failed host. Collecting that garba
 
 Once the cut-off hosts returned, they needed up to 18 s to get the keys, and had 14 s of history. So 53 accepted traces lost spans, which they list as `evicted` (D27). 80,000 triggers were refused for host lag and pin pressure.
 
-| Change | Effect |
-|---|---|
-| A waiting trace is judged once | Not measured at full size |
-| The lists of exceptions are allocated once | Not measured |
-| The loop's delay shrinks the window | Not measured |
-
+Three changes followed, and none was measured alone: a waiting trace is judged once, the lists of exceptions are allocated once, and the loop's delay shrinks the window.
 A judgement still takes time for each failed host, in the count of finished traces and in each read.
+
+## The second run
+
+At `55c30aca`, on other machines. The partition was shorter, from 29 to 89 s, and the bad link lasted from 64 to 135 s. The run is invalid: 1.4% of the triggers were late, and one starved hot host lagged by 60 s.
+
+| | First | Second |
+|---|---|---|
+| Highest delay of the event loops, as a mean over several seconds | 3.3 s | 0.26 s |
+| Coordinator CPU per trace | 1,713 µs | 1,306 µs |
+| Refused, of the storm's name | 87,049 | 46,291 |
+| `lost_after_acceptance` | 53 | 0 |
+| `undetected_gap` | 0 | 1 |
+
+**That one is an open wrong answer, with no known cause.** The starved host's plug-in dropped OTLP batches. A stored span was the child of that host's absent span, and the trace was `incomplete` and listed the host
+as `spans_dropped`, but had `gap: none`. The trace was not kept. It resembles the [cancelled counts](bug-queue-overflow.md), whose fix requires a loss that is marked as an overflow and a host with a visit.
+
+## The table of the first run
 
 `fleet-incident.yaml`, seed 14: 4000 agents on 100 machines, 21 coordinators, 84 shards. Valid: true. Violations: 53.
 
