@@ -89,10 +89,14 @@ func TestIncidentPageFindsTheBadVersionOfTheDemo(t *testing.T) {
 	tab.ClickElement(".rate-bar")
 	tab.WaitUntil(`location.pathname === '/' && document.querySelectorAll('.trace-link').length === Number(sessionStorage.count)`)
 
+	// A stall of the machine makes other requests slow too, in any service. So the rank is checked for those that the demo delays.
+	tab.OpenURL(pageURL + "&" + url.Values{"trigger": {"slow"}, "q": {`{ event:name = "feature cache miss" }`}}.Encode())
+	tab.WaitForText(".origins a:first-child", "fraud")
+
 	tab.OpenURL(pageURL)
 	tab.ClickElement(".legend .select[href$='trigger=slow']")
 	tab.WaitForText(comparisonPanel+" h2", "Traces with the trigger slow")
-	tab.WaitForText(".origins a:first-child", "fraud")
+	tab.WaitForText(".origins a", "fraud")
 	tab.WaitUntil("setTimeout(() => history.back()), true")
 	tab.WaitForText(comparisonPanel+" h2", "Failed traces")
 	tab.WaitForText(firstValue, "1.5.0")
