@@ -90,13 +90,24 @@ func TestIncidentPageFindsTheBadVersionOfTheDemo(t *testing.T) {
 	tab.WaitUntil(`location.pathname === '/' && document.querySelectorAll('.trace-link').length === Number(sessionStorage.count)`)
 
 	// A stall of the machine makes other requests slow too, in any service. So the rank is checked for those that the demo delays.
-	tab.OpenURL(pageURL + "&" + url.Values{"trigger": {"slow"}, "q": {`{ event:name = "feature cache miss" }`}}.Encode())
+	const delayedQuery = `{ event:name = "feature cache miss" }`
+	countSlowTraces := func(query string) int {
+		page, err := coordinator.Client.ListTraces(t.Context(), client.Query{From: from, To: to, Trigger: "slow", TraceQL: query, Limit: 1000, ReadTime: 50 * time.Second})
+		require.NoError(t, err)
+		return len(page.Traces)
+	}
+	slowCount, delayedCount := countSlowTraces(""), countSlowTraces(delayedQuery)
+	tab.OpenURL(pageURL + "&" + url.Values{"trigger": {"slow"}, "q": {delayedQuery}}.Encode())
+	tab.WaitUntil(fmt.Sprintf("document.querySelector('.figures div').textContent === 'Traces%d'", delayedCount))
 	tab.WaitForText(".origins a:first-child", "fraud")
 
 	tab.OpenURL(pageURL)
 	tab.ClickElement(".legend .select[href$='trigger=slow']")
 	tab.WaitForText(comparisonPanel+" h2", "Traces with the trigger slow")
 	tab.WaitForText(".origins a", "fraud")
+	if otherCount := slowCount - delayedCount; otherCount < delayedCount/2 {
+		tab.WaitForText(".origins a:first-child", "fraud")
+	}
 	tab.WaitUntil("setTimeout(() => history.back()), true")
 	tab.WaitForText(comparisonPanel+" h2", "Failed traces")
 	tab.WaitForText(firstValue, "1.5.0")
